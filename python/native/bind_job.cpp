@@ -1,12 +1,9 @@
 // Joining, regrouping and leaving, for relay/job.py.
-#include <map>
 #include <string>
 #include <utility>
 
 #include "api/job_access.hpp"
 #include "bindings.hpp"
-#include "bootstrap/late_files.hpp"
-#include "bootstrap/program_build.hpp"
 #include "session.hpp"
 
 namespace relay::python {
@@ -84,10 +81,6 @@ auto from_roster(Result (Job::*query)(Arguments...) const) {
 }
 
 void bind_options(py::module_& module) {
-  module.def("set_own_script", [](std::string digest, std::map<std::string, std::string> modules) {
-    bootstrap::set_own_script({std::move(digest), std::move(modules)});
-  });
-  module.def("note_late_module", bootstrap::note_late_module);
   py::class_<PortRange>(module, "PortRange").def(py::init<std::uint16_t, std::uint16_t>());
   py::class_<JobOptions>(module, "JobOptions")
       .def(py::init())

@@ -19,6 +19,7 @@ void bind_conveyor(pybind11::module_& module);
 void bind_collectives(pybind11::module_& module);
 void bind_counters(pybind11::module_& module);
 void bind_state(pybind11::module_& module);
+void bind_builds(pybind11::module_& module);
 void bind_commit_reader(pybind11::module_& module);
 
 }  // namespace relay::python

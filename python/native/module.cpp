@@ -56,5 +56,6 @@ PYBIND11_MODULE(_native, module) {
   bind_collectives(module);
   bind_counters(module);
   bind_state(module);
+  bind_builds(module);
   bind_commit_reader(module);
 }

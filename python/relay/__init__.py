@@ -7,6 +7,7 @@
 Start such a script with `relay run -n 4 python SCRIPT`. docs/python.md has the rest.
 """
 
+from relay import _builds  # noqa: F401. It comes first, to see NumPy load.
 from relay._native import version as __version__
 from relay.collectives import Collectives
 from relay.conveyor import Arrivals, Conveyor, Statistics

@@ -1,17 +1,11 @@
 """A job: the processes that were started together, and this process's place among them."""
 
 import atexit
-import contextlib
 import errno
 import functools
-import hashlib
-import os
 import sys
-import types
-from collections.abc import Sequence
-from importlib.machinery import ModuleSpec
 
-from relay import _native
+from relay import _builds, _native
 from relay._arguments import duration
 from relay.errors import JobFailed, NotAdmitted
 
@@ -30,60 +24,6 @@ def is_lack(error: object) -> bool:
 def is_own_trouble(error: object) -> bool:
     """Whether it ends one process, and says nothing against the program that the others run."""
     return is_lack(error) or isinstance(error, (KeyboardInterrupt, SystemExit))
-
-
-def _digest_of_the_script() -> str:
-    """Empty if there is no such file, as with -c, whose code is part of the command."""
-    # Under a profiler or a debugger, the main module is that tool, and the script is in argv.
-    paths = [getattr(sys.modules.get("__main__"), "__file__", None), *sys.argv[:1]]
-    digest = ""
-    for path in filter(os.path.isfile, filter(None, paths)):
-        with contextlib.suppress(OSError), open(path, "rb") as script:
-            digest += hashlib.sha256(script.read()).hexdigest()
-    return digest
-
-
-def _is_pythons_own(path: str) -> bool:
-    """Installed packages may lie in a folder of the standard library."""
-    library = os.path.dirname(contextlib.__file__)
-    return path.startswith(library + "/") and "-packages/" not in path.removeprefix(library)
-
-
-def _is_exempt(name: str, path: str) -> bool:
-    return name.split(".")[0] in ("relay", "__main__") or _is_pythons_own(path)
-
-
-def _names_of_modules() -> dict[bytes, bytes]:
-    """By path, as in src/bootstrap/program_build.hpp."""
-    names = {}
-    for name, module in sys.modules.copy().items():
-        if not issubclass(type(module), types.ModuleType):
-            continue
-        # A plain look at any attribute would have a lazy module load itself.
-        path = object.__getattribute__(module, "__dict__").get("__file__")
-        if isinstance(name, str) and isinstance(path, str):
-            names.setdefault(os.fsencode(path), b"" if _is_exempt(name, path) else os.fsencode(name))
-    return names
-
-
-class _LateImports:
-    """Finds nothing itself, but has Relay read each module that the other finders find."""
-
-    @classmethod
-    def find_spec(cls, name: str, path: Sequence[str] | None = None,
-                  target: types.ModuleType | None = None) -> ModuleSpec | None:
-        for finder in sys.meta_path[sys.meta_path.index(cls) + 1:]:
-            spec: ModuleSpec | None = getattr(finder, "find_spec", lambda *_: None)(name, path, target)
-            if spec is not None:
-                if spec.has_location and spec.origin and not _is_exempt(name, spec.origin):
-                    _native.note_late_module(os.fsencode(spec.origin))
-                return spec
-        return None
-
-
-# As early as can be, since the file may be edited while the script runs. But under `python -m`, a
-# package can import Relay before its main module is known.
-_DIGEST_AT_IMPORT = _digest_of_the_script()
 
 
 class Job:
@@ -111,12 +51,9 @@ class Job:
         options.interface = interface
         options.port_range = None if port_range is None else _native.PortRange(*port_range)
         options.may_run_alone = may_run_alone
-        _native.set_own_script(_DIGEST_AT_IMPORT or _digest_of_the_script(), _names_of_modules())
+        _builds.note_the_script()
         _leave_when_the_script_ends()
-        job = cls(_native.Job.join(options))
-        if _LateImports not in sys.meta_path:
-            sys.meta_path.insert(0, _LateImports)
-        return job
+        return cls(_native.Job.join(options))
 
     @property
     def rank(self):

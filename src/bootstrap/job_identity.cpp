@@ -37,8 +37,7 @@ std::string fingerprint_of_own_program() {
 
 LoadedFiles files_of_own_program() {
   if (is_switched_on("RELAY_COMMANDS_DIFFER")) return {};
-  begin_late_files();
-  return own_loaded_files();
+  return begin_late_files();
 }
 
 const char* what_differs(const std::string& program, const std::string& other_program) {

@@ -2,64 +2,136 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <map>
 #include <mutex>
+#include <numeric>
 #include <set>
 #include <utility>
 
 #include "bootstrap/program_build.hpp"
+#include "os/lasting.hpp"
 
 namespace relay::bootstrap {
 namespace {
 
 struct Registry {
+  void note(const std::string& name, const std::string& path, std::uint64_t digest,
+            bool is_as_its_file) {
+    std::vector<FileVersion>& versions = by_name_and_path[{name, path}];
+    if (!versions.empty() && versions.back().digest == digest) return;
+    std::erase_if(versions, [&](const FileVersion& old) { return old.digest == digest; });
+    for (FileVersion& old : versions) old.is_replaced = true;
+    versions.push_back({has_begun && is_as_its_file ? path : "", name, digest});
+    is_compared = false;
+  }
+
+  FileVersions own() const {
+    FileVersions all;
+    for (const auto& [key, versions] : by_name_and_path)
+      all.insert(all.end(), versions.begin(), versions.end());
+    std::ranges::sort(all);
+    return all;
+  }
+
   std::mutex lock;
+  std::map<std::pair<std::string, std::string>, std::vector<FileVersion>> by_name_and_path;
+  std::map<std::string, std::string> names_of_libraries;
+  FileVersions of_the_job;
+  std::uint64_t loads_seen = 0;
   bool has_begun = false;
-  std::set<std::string> seen_libraries;
-  std::set<LateFile> files;
+  bool is_compared = true;
 };
 
-Registry& registry() {
-  static Registry only;
-  return only;
+/// The registry, locked.
+class Known {
+ public:
+  Registry* operator->() const { return &registry_; }
+
+ private:
+  Registry& registry_ = os::lasting<Registry>();
+  std::scoped_lock<std::mutex> held_{registry_.lock};
+};
+
+/// Nothing tells of a dlopen().
+void look_for_libraries() {
+  // Without the lock, which a thread that is inside the loader may want.
+  std::uint64_t loads = Known {
+    } -> loads_seen;
+  const std::vector<Library> libraries = own_libraries_if_changed(loads);
+  const Known known;
+  for (const auto& [path, digest] : libraries) {
+    const auto named = known->names_of_libraries.find(path);
+    const std::string name = named != known->names_of_libraries.end()
+                                 ? named->second
+                                 : std::filesystem::path{path}.filename().string();
+    if (!name.empty()) known->note(name, path, digest, /*is_as_its_file=*/true);
+  }
+  known->loads_seen = loads;
+}
+
+/// Returns false unless files are compared.
+bool look_for_late_libraries() {
+  if (!Known {} -> has_begun) return false;
+  look_for_libraries();
+  return true;
 }
 
 }  // namespace
 
-void begin_late_files() {
-  const std::lock_guard held{registry().lock};
-  if (std::exchange(registry().has_begun, true)) return;
-  for (const auto& [path, digest] : own_libraries_except({}))
-    registry().seen_libraries.insert(path);
-}
+void note_module(const std::string& name, const std::string& path, std::uint64_t digest,
+                 bool is_as_its_file) {
+  Known { } -> note(name, path, digest, is_as_its_file); }
 
-void note_late_module(const std::string& path) {
-  if (!is_the_systems(path)) note_late_files({{path, digest_of_file(path)}});
-}
+void name_library(const std::string& path, const std::string& name) {
+  Known { } -> names_of_libraries.try_emplace(path, name); }
 
-void note_late_files(const LateFiles& files) {
-  const std::lock_guard held{registry().lock};
-  if (registry().has_begun) registry().files.insert(files.begin(), files.end());
-}
-
-LateFiles known_late_files() {
-  Registry& known = registry();
-  const std::lock_guard held{known.lock};
-  if (!known.has_begun) return {};
-  for (const auto& [path, digest] : own_libraries_except(known.seen_libraries)) {
-    known.seen_libraries.insert(path);
-    known.files.insert({path, digest});
+LoadedFiles begin_late_files() {
+  look_for_libraries();
+  const Known known;
+  if (!std::exchange(known->has_begun, true)) known->is_compared = true;
+  // Libraries from two folders can have one name.
+  std::map<std::string, std::set<std::uint64_t>> digests;
+  for (const FileVersion& file : known->own()) {
+    if (!file.is_replaced) digests[file.name].insert(file.digest);
   }
-  return {known.files.begin(), known.files.end()};
+  LoadedFiles files;
+  for (const auto& [name, all] : digests)
+    files.push_back({name, std::accumulate(all.begin(), all.end(), std::uint64_t{0})});
+  return files;
 }
 
-std::optional<std::string> find_other_version(const LateFiles& files) {
-  for (auto file = files.begin(); file != files.end();) {
-    const std::string& path = file->path;
+bool has_uncompared_files() {
+  return look_for_late_libraries() && !Known { } -> is_compared; }
+
+FileReport own_file_report() {
+  if (!look_for_late_libraries()) return {};
+  const Known known;
+  return {.own = known->own(), .of_the_job = known->of_the_job};
+}
+
+void note_comparison(const FileReport& own, FileVersions of_the_job) {
+  const Known known;
+  // Another thread may have loaded more.
+  known->is_compared = known->own() == own.own;
+  known->of_the_job = std::move(of_the_job);
+}
+
+FileVersions known_late_files() {
+  const FileReport report = own_file_report();
+  FileVersions files = unite({&report, 1});
+  std::erase_if(files, [](const FileVersion& file) { return file.path.empty(); });
+  return files;
+}
+
+std::optional<std::string> find_other_version(const FileVersions& files) {
+  for (auto first = files.begin(); first != files.end();) {
+    const std::string& path = first->path;
+    const auto last = std::ranges::upper_bound(files, path, {}, &FileVersion::path);
     std::error_code ignored;
     if (std::filesystem::is_regular_file(path, ignored) &&
-        !std::ranges::binary_search(files, LateFile{path, digest_of_file(path)}))
+        std::ranges::find(first, last, digest_of_file(path), &FileVersion::digest) == last)
       return path;
-    file = std::ranges::upper_bound(files, path, {}, &LateFile::path);
+    first = last;
   }
   return std::nullopt;
 }

@@ -1,35 +1,36 @@
-// The libraries and modules that a job's processes load only after they have joined. A newcomer has
-// yet to load them, so it looks at the files. See journal/1950-files-that-are-loaded-late.md.
+// The libraries and modules that this process has loaded, before it joined and since. The agents
+// compare the first, and commits and catch-ups the rest. Nothing is compared or reported unless
+// begin_late_files() has been called. See journal/1950-files-that-are-loaded-late.md.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <string>
-#include <tuple>
-#include <vector>
+
+#include "bootstrap/file_versions.hpp"
+#include "bootstrap/loaded_files.hpp"
 
 namespace relay::bootstrap {
 
-struct LateFile {
-  std::string path;
-  std::uint64_t digest = 0;
+/// An interpreter runs this module. Unless `is_as_its_file`, it has that digest only in memory.
+void note_module(const std::string& name, const std::string& path, std::uint64_t digest,
+                 bool is_as_its_file);
+/// An interpreter loads that library as the module of this name, or as one of its own if that is
+/// empty.
+void name_library(const std::string& path, const std::string& name);
 
-  auto operator<=>(const LateFile&) const = default;
-  static auto fields(auto& self) { return std::tie(self.path, self.digest); }
-};
+/// Returns what this process has loaded so far. Whatever follows the first call is late.
+LoadedFiles begin_late_files();
 
-/// Ascending. A path comes twice if processes have loaded two versions from it.
-using LateFiles = std::vector<LateFile>;
+/// Whether it has loaded any since it joined, or since the last comparison that passed.
+bool has_uncompared_files();
+FileReport own_file_report();
+/// The comparison has passed, and had that of this process in it.
+void note_comparison(const FileReport& own, FileVersions of_the_job);
 
-/// Whatever this process loads from now on is late.
-void begin_late_files();
-/// An interpreter is about to load this.
-void note_late_module(const std::string& path);
-/// Other processes have loaded these, and may be gone by the next newcomer.
-void note_late_files(const LateFiles& files);
-LateFiles known_late_files();
-
+/// Its own and the job's. A newcomer has yet to load those, so it looks at their files.
+FileVersions known_late_files();
 /// A path at which this host has a file that is none of those versions.
-std::optional<std::string> find_other_version(const LateFiles& files);
+std::optional<std::string> find_other_version(const FileVersions& files);
 
 }  // namespace relay::bootstrap

@@ -1,11 +1,15 @@
 #include "bootstrap/program_build.hpp"
 
 #include <link.h>
+#include <sys/auxv.h>
 
 #include <algorithm>
 #include <cstring>
+#include <exception>
 #include <filesystem>
 #include <fstream>
+#include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -13,26 +17,22 @@
 #include <vector>
 
 #include "channel/checksum.hpp"
+#include "os/lasting.hpp"
+#include "os/text.hpp"
 
 namespace relay::bootstrap {
 namespace {
 
 namespace fs = std::filesystem;
 
-struct SharedScript {
+constexpr std::size_t part_bytes = std::size_t{1} << 16;
+
+struct Remembered {
   std::mutex lock;
-  std::optional<Script> script;
+  std::optional<std::string> script;
+  /// Of the loaded files that have no build id, by their devices, inodes and addresses.
+  std::map<std::string, std::uint64_t> checksums;
 };
-
-SharedScript& shared_script() {
-  static SharedScript only;
-  return only;
-}
-
-std::optional<Script> own_script() {
-  const std::lock_guard held{shared_script().lock};
-  return shared_script().script;
-}
 
 /// Each note has a header, a name and a value. The last two begin at multiples of `alignment`.
 std::string_view build_id_among(std::string_view notes, std::size_t alignment) {
@@ -53,40 +53,103 @@ std::string_view build_id_among(std::string_view notes, std::size_t alignment) {
   return {};
 }
 
+std::string_view bytes_of(const dl_phdr_info& object, const ElfW(Phdr) & segment) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers.
+  return {reinterpret_cast<const char*>(object.dlpi_addr + segment.p_vaddr), segment.p_filesz};
+}
+
+std::span<const ElfW(Phdr)> segments_of(const dl_phdr_info& object) {
+  return {object.dlpi_phdr, object.dlpi_phnum};
+}
+
 std::string_view build_id_of(const dl_phdr_info& object) {
-  for (const auto& segment : std::span{object.dlpi_phdr, object.dlpi_phnum}) {
+  for (const auto& segment : segments_of(object)) {
     if (segment.p_type != PT_NOTE) continue;
-    // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers.
-    const auto* const start = reinterpret_cast<const char*>(object.dlpi_addr + segment.p_vaddr);
-    const auto id = build_id_among({start, segment.p_memsz}, segment.p_align == 8 ? 8 : 4);
+    const auto id = build_id_among(bytes_of(object, segment), segment.p_align == 8 ? 8 : 4);
     if (!id.empty()) return id;
   }
   return {};
 }
 
-struct LoadedObject {
-  std::string path;
-  std::string build_id;
-};
-
-/// The executable comes first.
-std::vector<LoadedObject> loaded_objects() {
-  std::vector<LoadedObject> objects;
-  const auto take = [](dl_phdr_info* object, std::size_t /*size*/, void* result) {
-    static_cast<std::vector<LoadedObject>*>(result)->push_back(
-        {object->dlpi_name, std::string{build_id_of(*object)}});
-    return 0;
-  };
-  ::dl_iterate_phdr(take, &objects);
-  return objects;
+std::uintptr_t start_of(const dl_phdr_info& object) {
+  const auto segments = segments_of(object);
+  const auto first = std::ranges::find(segments, PT_LOAD, &ElfW(Phdr)::p_type);
+  return object.dlpi_addr + (first == segments.end() ? 0 : first->p_vaddr);
 }
 
+/// The executable comes first. None is unloaded during its visit.
+void for_each_object(const std::function<void(const dl_phdr_info&)>& visit) {
+  std::exception_ptr error;
+  auto guarded = [&](const dl_phdr_info& object) {
+    try {
+      visit(object);
+    } catch (...) {
+      error = std::current_exception();
+    }
+    return error ? 1 : 0;
+  };
+  const auto call = [](dl_phdr_info* object, std::size_t /*size*/, void* context) {
+    return (*static_cast<decltype(guarded)*>(context))(*object);
+  };
+  ::dl_iterate_phdr(call, &guarded);
+  if (error) std::rethrow_exception(error);
+}
+
+/// Zero if it can't be read.
 std::uint64_t checksum_of_file(const std::string& path) {
   std::ifstream file{path, std::ios::binary};
-  std::vector<char> part(std::size_t{1} << 16);
-  std::uint64_t sum = 0;
+  std::vector<char> part(part_bytes);
+  std::uint64_t sum = 1;
   while (file.read(part.data(), std::ssize(part)).gcount() > 0)
     sum = checksum(std::as_bytes(std::span{part}.first(file.gcount())), sum);
+  return file.eof() ? sum : 0;
+}
+
+struct MappedFile {
+  std::string identity;
+  /// Whole, and where the file is now. The kernel adds " (deleted)" to one that has been replaced.
+  std::string path;
+};
+
+MappedFile file_mapped_at(std::uintptr_t address) {
+  std::ifstream maps{"/proc/self/maps"};
+  for (std::string line; std::getline(maps, line);) {
+    auto words = in_plain_locale(std::istringstream{line});
+    std::uintptr_t first = 0;
+    std::uintptr_t end = 0;
+    char dash = 0;
+    std::string skipped;
+    std::string device;
+    std::string inode;
+    words >> std::hex >> first >> dash >> end >> skipped >> skipped >> device >> inode >> std::ws;
+    if (address < first || address >= end) continue;
+    MappedFile file{.identity = concat(device, ' ', inode, ' ', first)};
+    std::getline(words, file.path);
+    return file;
+  }
+  return {};
+}
+
+/// All that is left of a file that is gone. Its variables' first values are not among it.
+std::uint64_t checksum_of_constant_segments(const dl_phdr_info& object) {
+  std::uint64_t sum = 0;
+  for (const auto& segment : segments_of(object)) {
+    if (segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R)
+      sum = checksum(std::as_bytes(std::span{bytes_of(object, segment)}), sum);
+  }
+  return sum;
+}
+
+std::uint64_t digest_of(const dl_phdr_info& object) {
+  if (const std::string_view id = build_id_of(object); !id.empty()) return digest_of_bytes(id);
+  const MappedFile file = file_mapped_at(start_of(object));
+  auto& remembered = os::lasting<Remembered>();
+  const std::scoped_lock held{remembered.lock};
+  std::uint64_t& sum = remembered.checksums[concat(file.identity, object.dlpi_name)];
+  if (sum == 0) sum = checksum_of_file(file.path);
+  // The executable has no name, and can be read even if it is gone.
+  if (sum == 0 && *object.dlpi_name == '\0') sum = checksum_of_file("/proc/self/exe");
+  if (sum == 0) sum = checksum_of_constant_segments(object);
   return sum;
 }
 
@@ -113,72 +176,75 @@ std::string build_id_in_file(const std::string& path) {
   return {};
 }
 
-std::uint64_t digest_of(const std::string& path, const std::string& build_id) {
-  return build_id.empty() ? checksum_of_file(path)
-                          : checksum(std::as_bytes(std::span{build_id}), 0);
-}
-
 bool starts_with_any(std::string_view text, std::initializer_list<std::string_view> starts) {
   return std::ranges::any_of(starts, [&](auto start) { return text.starts_with(start); });
 }
 
-/// Empty if it is Relay's or an interpreter's.
-std::string name_of_library(const fs::path& path) {
-  const std::string name = path.filename();
-  const bool is_exempt =
-      starts_with_any(name, {"librelay.", "librelay++.", "librelay-convey.", "libpython3"});
-  return is_exempt ? "" : name;
+bool is_a_library_of_the_program(const dl_phdr_info& object) {
+  const fs::path path = object.dlpi_name;
+  const bool is_the_kernels = start_of(object) == ::getauxval(AT_SYSINFO_EHDR);
+  return !path.empty() && !is_the_kernels && !is_the_systems(path) &&
+         !starts_with_any(path.filename().native(),
+                          {"librelay.", "librelay++.", "librelay-convey.", "libpython3"});
+}
+
+/// It changes whenever a library is loaded.
+std::uint64_t count_of_loads() {
+  std::uint64_t count = 0;
+  const auto take = [](dl_phdr_info* object, std::size_t /*size*/, void* result) {
+    *static_cast<std::uint64_t*>(result) = object->dlpi_adds;
+    return 1;
+  };
+  ::dl_iterate_phdr(take, &count);
+  return count;
 }
 
 }  // namespace
 
 bool is_the_systems(const fs::path& path) {
-  // The executable and the kernel's own object have no folder.
-  return !path.has_parent_path() ||
-         starts_with_any(path.lexically_normal().native(),
+  return starts_with_any(path.lexically_normal().native(),
                          {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"});
 }
 
-std::uint64_t digest_of_file(const std::string& path) {
-  return digest_of(path, build_id_in_file(path));
+std::uint64_t digest_of_bytes(std::string_view bytes) {
+  // In the same parts as a file.
+  std::uint64_t sum = 1;
+  for (std::size_t start = 0; start < bytes.size(); start += part_bytes)
+    sum = checksum(std::as_bytes(std::span{bytes.substr(start, part_bytes)}), sum);
+  return sum;
 }
 
-std::map<std::string, std::uint64_t> own_libraries_except(const std::set<std::string>& paths) {
-  std::map<std::string, std::uint64_t> digests;
-  for (const auto& [path, build_id] : loaded_objects()) {
-    if (!paths.contains(path) && !is_the_systems(path) && !name_of_library(path).empty())
-      digests[path] = digest_of(path, build_id);
-  }
-  return digests;
+std::uint64_t digest_of_file(const std::string& path) {
+  const std::string id = build_id_in_file(path);
+  return id.empty() ? checksum_of_file(path) : digest_of_bytes(id);
+}
+
+std::vector<Library> own_libraries_if_changed(std::uint64_t& loads_seen) {
+  std::vector<Library> libraries;
+  const std::uint64_t loads = count_of_loads();
+  if (loads == loads_seen) return libraries;
+  for_each_object([&](const dl_phdr_info& object) {
+    if (is_a_library_of_the_program(object))
+      libraries.push_back({object.dlpi_name, digest_of(object)});
+  });
+  loads_seen = loads;
+  return libraries;
 }
 
 std::string own_build() {
-  if (const std::optional<Script> script = own_script()) return script->digest;
-  const std::string id = loaded_objects().front().build_id;
-  return id.empty() ? std::to_string(checksum_of_file("/proc/self/exe")) : id;
+  auto& remembered = os::lasting<Remembered>();
+  if (const std::scoped_lock held{remembered.lock}; remembered.script) return *remembered.script;
+  std::string build;
+  for_each_object([&](const dl_phdr_info& object) {
+    if (build.empty()) build = std::to_string(digest_of(object));
+  });
+  return build;
 }
 
-LoadedFiles own_loaded_files() {
-  std::map<std::string, std::string> names = own_script().value_or(Script{}).modules;
-  std::map<std::string, std::string> build_ids;
-  for (const auto& [path, build_id] : loaded_objects()) {
-    names.try_emplace(path, name_of_library(path));
-    build_ids[path] = build_id;
-  }
-  // Libraries from two folders can have one name.
-  std::map<std::string, std::uint64_t> digests;
-  for (const auto& [path, name] : names) {
-    if (name.empty() || is_the_systems(path)) continue;
-    digests[name] += digest_of(path, build_ids[path]);
-  }
-  LoadedFiles files;
-  for (const auto& [name, digest] : digests) files.push_back({name, digest});
-  return files;
-}
-
-void set_own_script(Script script) {
-  const std::lock_guard held{shared_script().lock};
-  shared_script().script = std::move(script);
+void set_own_script(std::string digest) {
+  auto& remembered = os::lasting<Remembered>();
+  const std::scoped_lock held{remembered.lock};
+  remembered.script = std::move(digest);
 }
 
 }  // namespace relay::bootstrap

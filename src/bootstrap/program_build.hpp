@@ -1,38 +1,35 @@
-// What tells one build of the user's program from another.
+// What tells one build of the user's program, or of one of its libraries, from another.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
-#include <map>
-#include <set>
 #include <string>
-
-#include "bootstrap/loaded_files.hpp"
+#include <string_view>
+#include <vector>
 
 namespace relay::bootstrap {
 
 /// The build id of this process's executable, or without one a checksum of that file.
 std::string own_build();
+/// For an interpreter, whose own executable is not the program: own_build() returns this instead.
+void set_own_script(std::string digest);
 
-/// The shared libraries and modules that this process has loaded so far. Those of the system, of an
-/// interpreter and of Relay are left out, since hosts rightly differ in them.
-LoadedFiles own_loaded_files();
-
-bool is_the_systems(const std::filesystem::path& path);
-/// Of its build id if it is a library with one, and otherwise of its bytes.
-std::uint64_t digest_of_file(const std::string& path);
-/// Their digests as they were loaded, by path. The same are left out as above.
-std::map<std::string, std::uint64_t> own_libraries_except(const std::set<std::string>& paths);
-
-/// For an interpreter, whose own executable is not the program.
-struct Script {
-  /// own_build() returns this instead.
-  std::string digest;
-  /// By path: the name of the module that was loaded from there, or none if it is the interpreter's
-  /// or Relay's own.
-  std::map<std::string, std::string> modules;
+struct Library {
+  /// As the loader has it, so it may be relative, or a bare name.
+  std::string path;
+  std::uint64_t digest = 0;
 };
 
-void set_own_script(Script script);
+/// Those that are loaded now, but for the system's, an interpreter's and Relay's, since hosts
+/// rightly differ in them. The digests are of what was loaded, whatever is at the paths by now.
+/// Returns none if nothing has been loaded since the call that set `loads_seen`, which begins as 0.
+std::vector<Library> own_libraries_if_changed(std::uint64_t& loads_seen);
+
+/// Only a whole path can show that.
+bool is_the_systems(const std::filesystem::path& path);
+std::uint64_t digest_of_bytes(std::string_view bytes);
+/// Of its build id if it is a library with one, and otherwise of its bytes. Zero if it can't be
+/// read.
+std::uint64_t digest_of_file(const std::string& path);
 
 }  // namespace relay::bootstrap

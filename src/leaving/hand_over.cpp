@@ -8,13 +8,13 @@
 
 #include "api/job_access.hpp"
 #include "leaving/hand_over_plan.hpp"
-#include "leaving/same_files.hpp"
 #include "os/text.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
 #include "state/failing.hpp"
 #include "state/placement.hpp"
 #include "state/repair.hpp"
+#include "state/same_files.hpp"
 #include "state/step_times.hpp"
 
 namespace relay::state {
@@ -231,7 +231,7 @@ HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving, const aut
     Exchange& exchange = connect();
     times.note("connecting");
     JobAccess{job}.show_life_during([&] {
-      if (custody.awaits_catch_up) require_same_files(exchange, custody);
+      if (custody.awaits_catch_up) require_the_jobs_files(exchange, custody);
       outcome = run_epochs(job, exchange, custody, is_leaving, transfers);
     });
     custody.awaits_catch_up = false;

@@ -136,7 +136,10 @@ PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size
 std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, Parts parts,
                                         const HeldCommit* last, std::uint64_t& rider) {
   notes_.resize(parts.size());
-  if (std::exchange(is_known_to_be_empty_, false)) return {};
+  if (std::exchange(is_known_to_be_empty_, false)) {
+    rider = 0;
+    return {};
+  }
   std::vector<Findings> by_container;
   std::vector<Survey> surveys;
   for (const detail::KeptPart* const part : parts) {

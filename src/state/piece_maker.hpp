@@ -44,7 +44,8 @@ class PieceMaker {
   void carry(std::map<std::size_t, std::vector<CarriedPiece>> chains) {
     carried_ = std::move(chains);
   }
-  /// All processes know that all parts are empty, so the next agree() takes no epoch.
+  /// All processes know that all parts are empty, so the next agree() takes no epoch, and
+  /// gives all a `rider` of 0.
   void expect_no_entries() { is_known_to_be_empty_ = true; }
   /// The last commit's chain was not cut from that container's parts.
   void disown_chain(std::size_t container);

@@ -5,7 +5,9 @@
 #include <limits>
 #include <utility>
 
+#include "bootstrap/late_files.hpp"
 #include "os/text.hpp"
+#include "state/same_files.hpp"
 #include "state/step_times.hpp"
 
 namespace relay::state {
@@ -50,9 +52,12 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
                         const std::function<void()>& free_older, bool is_leaving) {
   const Time began = Clock::now();
   StepTimes times;
-  std::uint64_t leavers = is_leaving ? 1 : 0;
-  std::vector<NewPiece> new_pieces = pieces_.agree(exchange_, started, parts, last, leavers);
-  has_leavers_ = leavers > 0;
+  // The low half counts leavers, and the high half those that have loaded more files.
+  constexpr std::uint64_t high_one = std::uint64_t{1} << 32;
+  std::uint64_t counts = (is_leaving ? 1 : 0) + (bootstrap::has_uncompared_files() ? high_one : 0);
+  std::vector<NewPiece> new_pieces = pieces_.agree(exchange_, started, parts, last, counts);
+  if (counts >= high_one) require_same_files(exchange_);
+  has_leavers_ = counts % high_one > 0;
   if (has_leavers_) place_around_leavers(is_leaving);
   times.note("comparing");
 

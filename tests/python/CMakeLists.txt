@@ -2,7 +2,15 @@
 find_package(Python REQUIRED COMPONENTS Interpreter)
 
 foreach(name collectives conveyor counters failures formats graphs interpreter loops merging records resume state
-             troubles exit_code folders owners builds results)
+             troubles exit_code folders owners builds results keys loaded_files)
   add_python_test(python.test_${name} ${name}_test.py ARGS -v PYTHON Python::Interpreter
     LABELS python TIMEOUT 900 PROCESSORS 4 IMPORTS ${PROJECT_BINARY_DIR}/python)
+endforeach()
+
+foreach(weight 1 2)
+  add_library(weight-${weight} MODULE weight.cpp)
+  target_compile_definitions(weight-${weight} PRIVATE WEIGHT=${weight})
+  target_link_options(weight-${weight} PRIVATE LINKER:--build-id=none)
+  set_target_properties(weight-${weight} PROPERTIES
+                        LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()

@@ -1,0 +1,148 @@
+"""A job compares what its processes have really loaded, wherever it came from, and whenever."""
+
+import os
+import py_compile
+import shutil
+import sys
+import unittest
+import zipfile
+
+import programs
+
+JOIN = "import relay\njob = relay.Job.join()\n"
+
+# Rank 0 prints the weights of those that are left. `before_phase` may be replaced.
+COMMITS = """
+checkpoints = relay.Checkpoints()
+def attempt(job):
+    updates = relay.Updates(job)
+    total = relay.Array(updates, size=1)
+    for phase in relay.State(checkpoints, updates).phases(3):
+        before_phase(job, phase)
+        if phase == 2:
+            total.add([0], weight())
+    if job.rank == 0:
+        print(total.local[0])
+job.run_with_recovery(attempt)
+"""
+CALM = "def before_phase(job, phase): pass\n"
+
+MODULE = "def weight(): return __import__('model').WEIGHT\n"
+BY_ITS_PATH = """
+def weight():
+    import importlib.util as util
+    spec = util.spec_from_file_location("plugin", "model.py")
+    module = util.module_from_spec(spec)
+    spec.loader.exec_module(module)
+    return module.WEIGHT
+"""
+LIBRARY = """
+def weight(path="./libweight.so"):
+    import ctypes
+    return ctypes.c_int.in_dll(ctypes.CDLL(path), "weight").value
+"""
+
+
+class LoadedFilesTest(unittest.TestCase):
+    """Each rank runs in a folder of its own."""
+
+    def launch(self, script, weights, *flags, prepare=None, **variables):
+        folder = programs.temporary_folder(self)
+        for rank, weight in enumerate(weights):
+            own = folder / str(rank)
+            own.mkdir()
+            (own / "script.py").write_text(script)
+            (own / "model.py").write_text(f"WEIGHT = {weight}\n")
+            shutil.copy(programs.program(f"libweight-{weight}.so"), own / "libweight.so")
+            if prepare:
+                prepare(own)
+        in_own_folder = ["sh", "-c", 'cd $RELAY_RANK && exec "$@"', "-"]
+        return programs.run([*programs.launcher(len(weights), len(weights)), *flags, *in_own_folder,
+                             sys.executable, "-B", "script.py"], variables, cwd=folder)
+
+    def assert_only_the_same_pass(self, script, name, **options):
+        refused = self.launch(script, [1, 2], **options)
+        self.assertEqual((refused.stdout, refused.returncode != 0), ("", True), refused.stderr)
+        self.assertIn(f"another build of {name}", refused.stderr)
+        passed = self.launch(script, [2, 2], **options)
+        self.assertEqual((passed.stdout, passed.returncode), ("4\n", 0), passed.stderr)
+
+
+def zip_the_model(folder):
+    with zipfile.ZipFile(folder / "model.zip", "w") as archive:
+        archive.write(folder / "model.py", "model.py")
+    (folder / "model.py").unlink()
+
+
+def leave_a_stale_cache(folder):
+    unchecked = py_compile.PycInvalidationMode.UNCHECKED_HASH
+    cache = py_compile.compile(str(folder / "model.py"), invalidation_mode=unchecked)
+    os.utime(cache, (1, 1))
+    (folder / "model.py").write_text("WEIGHT = 3\n")
+
+
+class BeforeTheJoin(LoadedFilesTest):
+    def check(self, before, name, **options):
+        for first in ["", "import relay\n"]:
+            with self.subTest(first):
+                self.assert_only_the_same_pass(first + before + JOIN + CALM + COMMITS, name, **options)
+
+    def test_a_library_of_the_working_directory(self):
+        load = LIBRARY.replace("./", "") + "weight()\n"
+        self.check(load, "libweight.so", LD_LIBRARY_PATH=":" + os.environ.get("LD_LIBRARY_PATH", ""))
+
+    def test_a_library_without_a_build_id_after_a_change_of_folder(self):
+        self.check(LIBRARY + "weight()\nimport os\nos.chdir('/')\n", "libweight.so")
+
+    def test_a_module_in_an_archive(self):
+        self.check("import sys\nsys.path.append('model.zip')\nimport model\n" + MODULE, "model",
+                   prepare=zip_the_model)
+
+    def test_a_module_that_is_edited_after_its_import(self):
+        edit = "with open('model.py', 'w') as file: file.write('WEIGHT = 2\\n')\n"
+        self.check("import model\n" + edit + MODULE, "model")
+
+    def test_or_removed(self):
+        self.check("import model, os\nos.remove('model.py')\n" + MODULE, "model")
+
+    def test_a_file_that_is_only_touched_is_the_same(self):
+        touch = "if os.environ['RELAY_RANK'] == '0': os.utime('model.py')\n"
+        ran = self.launch("import model, os\n" + touch + MODULE + JOIN + CALM + COMMITS, [2, 2])
+        self.assertEqual(ran.stdout, "4\n", ran.stderr)
+
+
+class AfterTheJoin(LoadedFilesTest):
+    def test_a_module(self):
+        self.assert_only_the_same_pass(JOIN + MODULE + CALM + COMMITS, "model")
+
+    def test_one_that_no_finder_is_asked_for(self):
+        self.assert_only_the_same_pass(JOIN + BY_ITS_PATH + CALM + COMMITS, "plugin")
+
+    def test_one_whose_cache_runs_in_its_place(self):
+        self.assert_only_the_same_pass(JOIN + MODULE + CALM + COMMITS, "model",
+                                       prepare=leave_a_stale_cache)
+
+    def test_one_that_another_process_had_before_the_join(self):
+        early = "import os\nif os.environ['RELAY_RANK'] == '0': import model\n"
+        self.assert_only_the_same_pass(early + JOIN + MODULE + CALM + COMMITS, "model")
+
+    def test_a_library(self):
+        self.assert_only_the_same_pass(JOIN + LIBRARY + CALM + COMMITS, "libweight.so")
+
+    def test_a_job_may_allow_them(self):
+        ran = self.launch(JOIN + MODULE + CALM + COMMITS, [1, 2], "--commands-differ")
+        self.assertEqual(ran.stdout, "3\n", ran.stderr)
+
+    def test_a_newcomer_that_differs_later_is_lost_with_its_updates(self):
+        dies_once = ("def before_phase(job, phase):\n"
+                     "    if (job.generation, job.rank, phase) == (0, 2, 1):\n"
+                     "        __import__('signal').raise_signal(9)\n")
+        for weights, total in [([1, 1, 2], "2\n"), ([1, 1, 1], "3\n")]:
+            ran = self.launch(JOIN + MODULE + dies_once + COMMITS, weights,
+                              "--restart", "--max-restarts", 1)
+            self.assertEqual(ran.stdout, total, ran.stderr)
+            self.assertEqual("another build of model" in ran.stderr, 2 in weights)
+
+
+if __name__ == "__main__":
+    unittest.main()

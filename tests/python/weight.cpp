@@ -1,0 +1,2 @@
+// Two builds of this differ only in a variable's first value.
+int weight = WEIGHT;
