@@ -1,4 +1,5 @@
 # The libraries that relay-kmer is built on, and that are installed for other programs.
+forbid_exit_time_destructors()
 
 # Relay::<name> is librelay-<name>.a. Programs of this project may also include its own headers.
 function(add_relay_library name)
@@ -35,7 +36,8 @@ set(reads_link_flags -lz)
 add_library(relay_libs_internals INTERFACE)
 target_include_directories(relay_libs_internals INTERFACE ${CMAKE_CURRENT_SOURCE_DIR}
                                                           ${ZLIB_INCLUDE_DIR})
-target_link_libraries(relay_reads PRIVATE $<BUILD_INTERFACE:relay_libs_internals>)
+target_link_libraries(relay_reads PRIVATE $<BUILD_INTERFACE:relay_libs_internals>
+                                          $<BUILD_INTERFACE:relay_internals>)
 
 # Each is used if it is found, unless -DRELAY_KMER_WITH_<NAME>=OFF.
 function(use_if_found name headers libraries purpose)

@@ -9,7 +9,9 @@
 #include <string_view>
 #include <vector>
 
+#include "crew/collectives.hpp"
 #include "dna/hash.hpp"
+#include "state/directory.hpp"
 #include "summary.hpp"
 
 namespace kmer {
@@ -44,6 +46,20 @@ struct Shelves {
 std::uint64_t hash_of_recipe(const Recipe& recipe, std::uint64_t fingerprint, bool is_packed) {
   return hash_text(fmt::format("{} {} {}{}", fingerprint, recipe.k, recipe.min_count,
                                is_packed ? " packed" : ""));
+}
+
+/// That of the graph in the directory, if it has one. This changes nothing there.
+std::vector<std::uint64_t> recipe_in(const std::string& directory) {
+  try {
+    const auto written = relay::state::Directory{directory}.newest();
+    if (!written || written->manifest.phases == 0 ||
+        written->manifest.values.size() != sizeof(Shelves::recipe))
+      return {};
+    return {relay::detail::decode<std::uint64_t>(written->manifest.values)};
+  } catch (const relay::Error&) {
+    // The restore says what is wrong, before it takes the directory.
+    return {};
+  }
 }
 
 void put_number(Shelf& shelf, std::uint64_t number) {
@@ -94,18 +110,37 @@ relay::CheckpointOptions checkpoint_options(const std::string& directory) {
   return options;
 }
 
-std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe, bool is_of_cram) {
-  Shelves shelves{team, checkpoints_};
-  if (shelves.state->phase() == 0) return std::nullopt;
-  const bool is_packed = shelves.recipe == hash_of_recipe(recipe, recipe.content, true);
-  const bool is_first_format = shelves.recipe == hash_of_recipe(recipe, recipe.ends, false);
-  if (!is_packed && !is_first_format &&
-      shelves.recipe != hash_of_recipe(recipe, recipe.content, false)) {
+GraphCheckpoint::Form GraphCheckpoint::form_of(std::uint64_t saved, const Recipe& recipe,
+                                               bool is_of_cram) const {
+  if (saved == hash_of_recipe(recipe, recipe.content, true)) return Form::packed;
+  const bool is_first_format = saved == hash_of_recipe(recipe, recipe.ends, false);
+  if (!is_first_format && saved != hash_of_recipe(recipe, recipe.content, false)) {
     throw std::runtime_error(
         "the checkpoint is of other reads, or another -k or --min-count. Use another directory");
   }
   // Releases that saved text took any reference whose small sequences had the right names.
-  if (is_of_cram && !is_packed) {
+  if (is_of_cram) return Form::doubtful;
+  if (is_first_format && !settings_.trusts_old_checkpoint) {
+    throw std::runtime_error(
+        "the checkpoint is of the first format, which knows each input only by its size and 4 KiB "
+        "at each end. If you know that the reads are the same, give --trust-old-checkpoint. "
+        "Otherwise use another directory");
+  }
+  return Form::text;
+}
+
+std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe, bool is_of_cram) {
+  // A restore takes the directory from any job that has it, so a refusal must come before that.
+  if (!settings_.checkpoint_directory.empty() && team.job().generation() == 0) {
+    std::vector<std::uint64_t> saved;
+    if (team.is_lead())
+      team.attend_during([&] { saved = recipe_in(settings_.checkpoint_directory); });
+    for (const std::uint64_t hash : broadcast(team, saved)) form_of(hash, recipe, is_of_cram);
+  }
+  Shelves shelves{team, checkpoints_};
+  if (shelves.state->phase() == 0) return std::nullopt;
+  const Form form = form_of(shelves.recipe, recipe, is_of_cram);
+  if (form == Form::doubtful) {
     if (team.is_lead()) {
       print_notice(
           "the checkpoint is from a release that may not have checked the reference of CRAM, so "
@@ -113,16 +148,10 @@ std::optional<BuiltGraph> GraphCheckpoint::load(Team& team, const Recipe& recipe
     }
     return std::nullopt;
   }
-  if (is_first_format && !trusts_first_format_) {
-    throw std::runtime_error(
-        "the checkpoint is of the first format, which knows each input only by its size and 4 KiB "
-        "at each end. If you know that the reads are the same, give --trust-old-checkpoint. "
-        "Otherwise use another directory");
-  }
   BuiltGraph graph{Segments{recipe.k}, {}, {}};
   for (std::span<const char> rest : shelves.for_unitigs()) {
     while (!rest.empty()) {
-      take_unitig(rest, is_packed, graph.unitigs);
+      take_unitig(rest, form == Form::packed, graph.unitigs);
       team.tick();
     }
   }

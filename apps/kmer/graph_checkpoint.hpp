@@ -8,6 +8,7 @@
 #include "count/spectrum.hpp"
 #include "graph/segments.hpp"
 #include "relay/state/checkpoints.hpp"
+#include "settings.hpp"
 #include "team/team.hpp"
 
 namespace kmer {
@@ -35,8 +36,8 @@ relay::CheckpointOptions checkpoint_options(const std::string& directory);
 /// Its calls are collective, and throw JobFailed.
 class GraphCheckpoint {
  public:
-  GraphCheckpoint(relay::Checkpoints& checkpoints, bool trusts_first_format)
-      : checkpoints_(checkpoints), trusts_first_format_(trusts_first_format) {}
+  GraphCheckpoint(relay::Checkpoints& checkpoints, const Settings& settings)
+      : checkpoints_(checkpoints), settings_(settings) {}
 
   /// Throws if the saved graph has another recipe, or may have. Nothing if there is none, or if it
   /// may be wrong even for these reads.
@@ -44,8 +45,13 @@ class GraphCheckpoint {
   void save(Team& team, const Recipe& recipe, const BuiltGraph& graph);
 
  private:
+  enum class Form { packed, text, doubtful };
+
+  /// Of a graph with that hash of its recipe. Throws as load() does.
+  Form form_of(std::uint64_t saved, const Recipe& recipe, bool is_of_cram) const;
+
   relay::Checkpoints& checkpoints_;
-  bool trusts_first_format_;
+  const Settings& settings_;
 };
 
 }  // namespace kmer

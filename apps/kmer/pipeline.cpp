@@ -183,7 +183,7 @@ class Pipeline {
     // A graph that this job has built is of one version of the reads, whatever they hold by now.
     const std::uint64_t content = settings_.checkpoint_directory.empty() ? 0 : reads_.fingerprint();
     const Recipe recipe{content, reads_.fingerprint_of_ends(), settings_.k, settings_.min_count};
-    GraphCheckpoint checkpoint{kept_.checkpoints, settings_.trusts_old_checkpoint};
+    GraphCheckpoint checkpoint{kept_.checkpoints, settings_};
     std::optional<BuiltGraph> graph = checkpoint.load(team_, recipe, reads_.has_cram());
     if (graph) {
       spectrum_ = graph->spectrum;

@@ -1,6 +1,7 @@
 // A small assembler, which goes on when processes are lost. docs/pipeline.md describes it.
 //
 //   relay run -n 8 --emulate-nodes 4 assemble contigs.fa reads.fastq.gz
+#include <filesystem>
 #include <fstream>
 #include <iostream>
 
@@ -8,11 +9,26 @@
 
 namespace {
 
+constexpr std::string_view title = ">contig-";
+
+/// In `assemble reads_*.fa`, the first file of reads stands in the place of the contigs.
+bool may_overwrite(const std::string& path, std::span<const std::string> inputs) {
+  std::error_code is_missing;
+  for (const std::string& input : inputs) {
+    if (std::filesystem::equivalent(path, input, is_missing)) return false;
+  }
+  if (!std::filesystem::is_regular_file(path, is_missing)) return true;
+  std::string start(title.size(), '\0');
+  std::ifstream file{path};
+  start.resize(file.read(start.data(), std::ssize(start)).gcount());
+  return file.is_open() && title.starts_with(start);
+}
+
 /// Rank 0 writes them all. The barrier keeps the others in the job until it has.
 relay::Status write_contigs(relay::Job& job, const Assembly& assembly, const std::string& path) {
   std::string own;
   assembly.contigs().for_each_list([&](std::uint64_t first, std::span<const char> bases) {
-    own += ">contig-" + std::to_string(first) + "\n";
+    own.append(title) += std::to_string(first) + "\n";
     own.append(bases.begin(), bases.end()) += '\n';
   });
   relay::Collectives all{job};
@@ -32,6 +48,11 @@ int main(int argc, char** argv) try {
   const std::vector<std::string> names{argv + 1, argv + argc};
   if (names.size() < 2 || !names[0].ends_with(".fa")) {
     std::cerr << "usage: assemble CONTIGS.fa READS...\n";
+    return 2;
+  }
+  if (!may_overwrite(names[0], std::span{names}.subspan(1))) {
+    std::cerr << "assemble: the contigs would overwrite " << names[0]
+              << ", which is an input or holds something else. Name a new file first\n";
     return 2;
   }
   relay::ReadSlices reads{{names.begin() + 1, names.end()}};

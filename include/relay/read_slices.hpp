@@ -40,6 +40,9 @@ struct ReadSliceOptions {
   /// How much of a file a slice takes, unless that would make too many. Gzip and BAM take a
   /// quarter of it, and at least 256 KiB.
   std::uint64_t slice_bytes = std::uint64_t{1} << 20;
+  /// Accepts two files with the same names and bases, in whatever form or order. It is off because
+  /// a slip in a pattern of names would double every count. Turn it on if that is meant.
+  bool allows_repeats = false;
 };
 
 /// Make it outside the function that is retried, so that the files are indexed only once.
@@ -60,10 +63,11 @@ class ReadSlices {
 
   std::uint64_t slices() const;
   std::uint64_t read_count() const;
-  /// Of the files' bytes and of where they are cut. Give it to a State that another job may resume.
+  /// Of the files' bytes and of where they are cut. Keep it as a value of the State, and compare it
+  /// after the restore, if another job may resume.
   std::uint64_t fingerprint() const;
   /// Each read is in one slice, whole. Throws Error rather than give a byte that has changed since
-  /// open().
+  /// open(). In a newcomer, a State takes that for the loss of this process alone.
   void for_each_read(std::uint64_t slice, const std::function<void(const Read&)>& visit) const;
 
  private:

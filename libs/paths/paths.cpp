@@ -23,6 +23,18 @@ Rank spread(std::uint64_t name, const Crew& crew) {
   return static_cast<Rank>((crew::hash_of(crew::hash_of(name)) >> 32) * crew.size() >> 32);
 }
 
+/// Collective. Throws MisuseError in some process if two have added one node.
+void require_one_owner_each(Crew& crew, const OwnNodes& nodes) {
+  if (crew.size() == 1) return;
+  detail::LargeVector<std::uint64_t> ids;
+  auto epoch = begin_epoch<std::uint64_t>(crew, [&](std::uint64_t id, Rank) { ids.push_back(id); });
+  for (const std::uint64_t id : nodes.ids) epoch.send(spread(id, crew), id);
+  epoch.finish();
+  crew::Pulse pulse{crew};
+  require_distinct(pulse, ids);
+  pulse.finish();
+}
+
 /// "I would join these two ends, of which one is mine." Both owners write the ends in one order.
 struct Offer {
   std::uint64_t low_node = 0;
@@ -173,6 +185,7 @@ void visit_paths(Delivery& delivery, const std::function<void(const Path&)>& vis
 std::optional<Delivery> collect_paths(const Job& job, const OwnNodes& nodes) {
   Crew crew{job};
   try {
+    require_one_owner_each(crew, nodes);
     crew::Pulse pulse{crew};
     const Stretches stretches = find_stretches(pulse, nodes);
     pulse.finish();

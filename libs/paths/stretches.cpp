@@ -166,6 +166,10 @@ void add_cycles(crew::Attendant& attendant, const Pairing& partners, Stretches& 
 
 }  // namespace
 
+void require_distinct(crew::Attendant& attendant, std::span<const std::uint64_t> ids) {
+  const NodeIndex index{attendant, ids};
+}
+
 Stretches find_stretches(crew::Attendant& attendant, const OwnNodes& nodes) {
   const Pairing partners = pair_ends(attendant, nodes);
   Stretches found = find_open_stretches(attendant, partners);

@@ -45,7 +45,8 @@ struct Stretches {
   }
 };
 
-/// Throws MisuseError if a node is there twice.
+/// Both throw MisuseError if a node is there twice.
+void require_distinct(crew::Attendant& attendant, std::span<const std::uint64_t> ids);
 Stretches find_stretches(crew::Attendant& attendant, const OwnNodes& nodes);
 
 }  // namespace relay::paths

@@ -2,7 +2,6 @@
 #include <htslib/bgzf.h>
 #include <htslib/cram.h>
 #include <htslib/hfile.h>
-#include <unistd.h>
 
 #include "crew/attendant.hpp"
 #include "reads/alignment_records.hpp"
@@ -45,16 +44,18 @@ class BinaryRecords : public AlignmentRecords {
                 const std::optional<Entry>& end, crew::Attendant* attendant)
       : file_(file), attendant_(attendant), proof_(file, begin.byte()) {
     RawFile raw = open_raw(file);
+    errno = 0;
     stream_.reset(hts_hopen(raw.get(), "input", "r"));
-    if (!stream_) throw Malformed("its header is damaged or truncated");
+    if (!stream_) throw_bad_header();
     raw_ = raw.release();
     const htsExactFormat format = hts_get_format(stream_.get())->format;
     if (format != bam && (format != cram || begin.bit > 0 || end)) throw_changed(file.name());
     if (hts_check_EOF(stream_.get()) == 0) {
       throw Malformed("it lacks its end block, so the file is truncated");
     }
+    errno = 0;
     header_.reset(sam_hdr_read(stream_.get()));
-    if (!header_) throw Malformed("its header is damaged or truncated");
+    if (!header_) throw_bad_header();
     if (format == cram) {
       decode_only_reads(*stream_);
       reference_.emplace(*stream_, *header_, reference, attendant);
@@ -66,7 +67,9 @@ class BinaryRecords : public AlignmentRecords {
 
   bool read(bam1_t& record) override {
     if (is_at_end_of_share()) return false;
+    errno = 0;
     const int result = sam_read1(stream_.get(), header_.get(), &record);
+    if (result < -1) throw_if_refused(file_);
     const bool has_ended = result == -1;
     prove_up_to(has_ended ? file_.size() : file_offset());
     if (result < -1) {
@@ -81,14 +84,18 @@ class BinaryRecords : public AlignmentRecords {
   std::uint64_t file_offset() const override { return htell(raw_); }
 
  private:
+  [[noreturn]] void throw_bad_header() const {
+    throw_if_refused(file_);
+    throw Malformed("its header is damaged or truncated");
+  }
+
   void verify_sequence(int number) {
     try {
       reference_->verify_sequence(number);
     } catch (const OtherSequence&) {
-      const off_t position = ::lseek(file_.descriptor(), 0, SEEK_CUR);
       const auto look = [this] { holds_own_bases_ = can_do_without_reference(file_); };
       attendant_ != nullptr ? attendant_->attend_during(look) : look();
-      if (!holds_own_bases_ || ::lseek(file_.descriptor(), position, SEEK_SET) != position) throw;
+      if (!holds_own_bases_) throw;
     }
   }
 

@@ -13,6 +13,8 @@
 #include <cstring>
 #include <stdexcept>
 #include <utility>
+
+#include "os/encryption_key.hpp"
 #include "reads/host.hpp"
 
 namespace relay::reads {
@@ -49,7 +51,7 @@ File File::open_to_read(const std::string& path) {
   if (descriptor < 0) throw_file_error("open", path);
   File file{descriptor, path};
   if (!S_ISREG(status_of(file).st_mode)) {
-    throw std::runtime_error(path + " is not a regular file. Reads must be in files or pipes");
+    throw std::runtime_error(path + " is not a regular file. Give the name of one");
   }
   return file;
 }
@@ -57,9 +59,8 @@ File File::open_to_read(const std::string& path) {
 std::string File::temporary_folder(const std::string& purpose) {
   const char* const given = std::getenv("TMPDIR");
   std::string folder = given != nullptr && *given != '\0' ? given : "/tmp";
-  const char* const key = std::getenv("RELAY_KEY_FILE");
   struct statfs system {};
-  if (key == nullptr || *key == '\0' || ::statfs(folder.c_str(), &system) != 0) return folder;
+  if (os::own_encryption_key() == nullptr || ::statfs(folder.c_str(), &system) != 0) return folder;
   if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) return folder;
   throw std::runtime_error(
       fmt::format("this job encrypts, but {} would lie unencrypted in {} on {}. Set TMPDIR to a "

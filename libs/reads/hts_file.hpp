@@ -5,8 +5,10 @@
 #include <htslib/hfile.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <memory>
 #include <new>
+#include <string>
 
 #include "reads/byte_source.hpp"
 #include "reads/file.hpp"
@@ -16,14 +18,22 @@ namespace relay::reads {
 using RawFile = std::unique_ptr<hFILE, void (*)(hFILE*)>;
 
 /// By its descriptor, since the file may have no name, and htslib takes some names for addresses.
-/// All for one file share a position, so use one at a time.
+/// It is opened anew, since a copy of the descriptor would share its position with other readers.
 inline RawFile open_raw(const File& file) {
-  const int descriptor = ::fcntl(file.descriptor(), F_DUPFD_CLOEXEC, 0);
-  if (descriptor < 0 || ::lseek(descriptor, 0, SEEK_SET) != 0)
-    throw_file_error("open", file.name());
+  const std::string path = "/proc/thread-self/fd/" + std::to_string(file.descriptor());
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) throw_file_error("open", file.name());
   RawFile raw{hdopen(descriptor, "r"), hclose_abruptly};
-  if (!raw) throw std::bad_alloc{};
-  return raw;
+  if (raw) return raw;
+  ::close(descriptor);
+  throw std::bad_alloc{};
+}
+
+/// For a call of htslib that has failed, and found errno at zero. Only errno tells a process that
+/// lacks something from a file that is damaged.
+inline void throw_if_refused(const File& file) {
+  if (errno == ENOMEM) throw std::bad_alloc{};
+  if (errno == EMFILE || errno == ENFILE) throw_file_error("read", file.name());
 }
 
 /// As htslib names a place in BGZF.

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "crew/collectives.hpp"
+#include "os/lack.hpp"
 #include "reads/share_parser.hpp"
 #include "reads/slice_index.hpp"
 
@@ -79,7 +80,8 @@ struct ReadSlices::Files {
 
   /// Collective. Throws unless the sizes and ends of the files, and the options, are the root's.
   void compare_with(crew::Crew& crew, Rank root) const {
-    std::vector<std::uint64_t> own{options.slice_bytes, options.may_lack_end_block ? 1U : 0U};
+    std::vector<std::uint64_t> own{options.slice_bytes, options.may_lack_end_block ? 1U : 0U,
+                                   options.allows_repeats ? 1U : 0U};
     const std::size_t first_file = own.size();
     for (const reads::InputFile& input : inputs) own.push_back(input.fingerprint);
     const auto theirs = result_of(crew, crew.collectives().broadcast(own, root));
@@ -98,8 +100,9 @@ struct ReadSlices::Files {
     compare_with(crew, keeper.value_or(crew::lead));
     const reads::SliceIndex none;
     reads::SliceIndex fresh = keeper ? (index ? *index : none).broadcast(crew, *keeper)
-                                     : reads::SliceIndex::build(crew, inputs, options.slice_bytes);
+                                     : reads::SliceIndex::build(crew, inputs, options);
     fresh.pin(inputs);
+    is_told = is_told || (keeper && !index);
     index = std::move(fresh);
   }
 
@@ -107,6 +110,8 @@ struct ReadSlices::Files {
   ReadSliceOptions options;
   std::vector<reads::InputFile> inputs;
   std::optional<reads::SliceIndex> index;
+  /// It had no part in making the index, so nothing has shown that its files are whole.
+  bool is_told = false;
 };
 
 ReadSlices::ReadSlices(std::vector<std::string> paths, ReadSliceOptions options)
@@ -133,7 +138,7 @@ Status ReadSlices::open(const Job& job) {
   } catch (const crew::JobFailed&) {
     return Status::failed;
   } catch (const reads::NoDescriptor& lack) {
-    throw Error(lack.what());
+    throw os::Exhausted(lack.what());
   } catch (const std::runtime_error& error) {
     // Its disk may be old or empty, and the others can go on without it.
     if (is_newcomer) throw Error(error.what());
@@ -172,7 +177,10 @@ void ReadSlices::for_each_read(std::uint64_t slice,
     parse_share(nobody, files.index->share_of(slice, files.inputs), collector);
   } catch (const FromVisit& thrown) {
     std::rethrow_exception(thrown.exception);
+  } catch (const reads::NoDescriptor& lack) {
+    throw os::Exhausted(lack.what());
   } catch (const std::runtime_error& error) {
+    if (files.is_told) throw os::LacksInput(error.what());
     throw Error(error.what());
   }
 }

@@ -1,11 +1,16 @@
 #include "reads/slice_index.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <map>
 #include <memory>
+#include <stdexcept>
 
 #include "crew/collectives.hpp"
 #include "crew/hash.hpp"
 #include "crew/pulse.hpp"
+#include "reads/read_digest.hpp"
 #include "reads/share_parser.hpp"
 #include "reads/survey.hpp"
 
@@ -151,16 +156,55 @@ void find_cuts(Crew& crew, std::span<const InputFile> inputs, std::uint64_t slic
   }
 }
 
+/// Each letter counts in the slice that has it.
+struct Tally final : LetterSink {
+  void add_letters(std::string_view letters) override {
+    totals.bases += letters.size();
+    for (const char letter : letters) totals.sum_of_codes += usual_letter(letter);
+  }
+
+  ReadTotals totals;
+};
+
+/// Collective. `totals` are the lead's, which throws if two inputs have the same reads.
+void refuse_repeats(Crew& crew, std::span<const InputFile> inputs, const TotalsByInput& totals) {
+  const std::vector<std::size_t> suspects = broadcast(crew, inputs_with_equal_totals(totals));
+  if (suspects.empty()) return;
+  const auto digest = [&](std::uint64_t place, crew::Attendant& attendant) {
+    return digest_reads(attendant, inputs[suspects[place]]);
+  };
+  const auto digests = share_out<std::uint64_t>(crew, suspects.size(), digest);
+  std::map<std::uint64_t, std::size_t> first_with;
+  for (std::size_t place = 0; place < digests.size(); ++place) {
+    const auto [first, is_new] = first_with.try_emplace(digests[place], suspects[place]);
+    if (is_new) continue;
+    throw std::runtime_error(fmt::format(
+        "{} and {} have the same reads, which would come twice. Give them once, or set the option "
+        "allows_repeats if that is meant",
+        inputs[first->second].path, inputs[suspects[place]].path));
+  }
+}
+
 /// Collective. It also checks every record, and the checksums of gzip that span slices.
 std::vector<std::uint64_t> number_reads(Crew& crew, std::span<const InputFile> inputs,
-                                        const SliceIndex& index) {
+                                        const SliceIndex& index, bool allows_repeats) {
+  struct Finding {
+    ParsedShare parsed;
+    ReadTotals totals;
+  };
   const auto parse = [&](std::uint64_t slice, crew::Attendant& attendant) {
+    Tally tally;
     LetterSink nothing;
-    return parse_share(attendant, index.share_of(slice, inputs), nothing);
+    const ParsedShare parsed = parse_share(attendant, index.share_of(slice, inputs),
+                                           allows_repeats || inputs.size() == 1 ? nothing : tally);
+    tally.totals.records = parsed.records;
+    return Finding{parsed, tally.totals};
   };
   std::vector<std::uint64_t> first_reads{0};
   std::vector<Checksums> checksums;
-  for (const ParsedShare& parsed : share_out<ParsedShare>(crew, index.cuts.size(), parse)) {
+  TotalsByInput totals;
+  for (const auto& [parsed, own] : share_out<Finding>(crew, index.cuts.size(), parse)) {
+    totals[index.cuts[checksums.size()].input] += own;
     first_reads.push_back(first_reads.back() + parsed.records);
     checksums.push_back(parsed.checksums.value_or(Checksums{}));
   }
@@ -169,21 +213,22 @@ std::vector<std::uint64_t> number_reads(Crew& crew, std::span<const InputFile> i
     report_first_fault(pulse, inputs[index.cuts[*slice].input]);
   }
   pulse.finish();
+  if (!allows_repeats) refuse_repeats(crew, inputs, totals);
   return broadcast(crew, first_reads);
 }
 
 }  // namespace
 
 SliceIndex SliceIndex::build(Crew& crew, std::span<const InputFile> inputs,
-                             std::uint64_t slice_bytes) {
+                             const ReadSliceOptions& options) {
   SliceIndex index;
   index.digests = digest_blocks(crew, inputs);
   std::vector<InputFile> pinned{inputs.begin(), inputs.end()};
   index.pin(pinned);
-  find_cuts(crew, pinned, slice_bytes, index);
+  find_cuts(crew, pinned, options.slice_bytes, index);
   index.cuts = crew::broadcast(crew, index.cuts);
   index.windows = crew::broadcast(crew, index.windows);
-  index.first_reads = number_reads(crew, pinned, index);
+  index.first_reads = number_reads(crew, pinned, index, options.allows_repeats);
   return index;
 }
 

@@ -9,6 +9,7 @@
 
 #include "crew/crew.hpp"
 #include "reads/share.hpp"
+#include "relay/read_slices.hpp"
 
 namespace relay::reads {
 
@@ -28,7 +29,7 @@ struct Cut {
 struct SliceIndex {
   /// Collective. Reads all the inputs, and throws in a process that finds a fault.
   static SliceIndex build(crew::Crew& crew, std::span<const InputFile> inputs,
-                          std::uint64_t slice_bytes);
+                          const ReadSliceOptions& options);
   /// Collective. Returns that of `root`.
   SliceIndex broadcast(crew::Crew& crew, Rank root) const;
 

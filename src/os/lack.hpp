@@ -9,12 +9,19 @@
 
 namespace relay::os {
 
-/// "memory", "descriptors" or "threads". Null for any other error.
+/// This host's copy of a file is missing or wrong, and those of others may be right.
+class LacksInput : public Error {
+ public:
+  using Error::Error;
+};
+
+/// "memory", "descriptors", "threads" or "readable input". Null for any other error.
 inline const char* lack_behind(const std::exception& error) {
   if (dynamic_cast<const std::bad_alloc*>(&error) != nullptr ||
       dynamic_cast<const OutOfMemory*>(&error) != nullptr)
     return "memory";
   if (dynamic_cast<const Exhausted*>(&error) != nullptr) return "descriptors";
+  if (dynamic_cast<const LacksInput*>(&error) != nullptr) return "readable input";
   const auto* const refusal = dynamic_cast<const std::system_error*>(&error);
   if (refusal == nullptr) return nullptr;
   const std::error_code code = refusal->code();

@@ -80,6 +80,19 @@ class Shapes(AssemblyTest):
         _, contig = (self.folder / "contigs.fa").read_text().split()
         self.assertIn(contig, [genome, other_strand(genome)])
 
+    def test_the_program_overwrites_only_contigs(self):
+        genome = draw_bases(random.Random(2), 500)
+        reads = self.write([genome] * 3)
+        before = (self.folder / reads).read_bytes()
+        (self.folder / "more.fa").write_bytes(before)
+        for names in [("more.fa", reads), (reads, reads)]:
+            result = self.attempt((2, 1), programs.program("assemble"), *names)
+            self.assertIn("would overwrite", result.stderr)
+            self.assertEqual((self.folder / names[0]).read_bytes(), before)
+        for _ in range(2):
+            result = self.attempt((2, 1), programs.program("assemble"), "contigs.fa", reads)
+            self.assertEqual(result.returncode, 0, result.stderr)
+
     def test_a_new_job_goes_on_only_with_the_same_reads(self):
         reads = awkward_reads(random.Random(3))
         expected = self.modelled(reads)

@@ -68,15 +68,33 @@ class Slices(unittest.TestCase):
     def test_gzip_that_cannot_be_entered_is_one_slice(self):
         self.check(self.attempt({"a.gz": gzip.compress(fastq(self.many), 0)}, 1), self.many, 1)
 
-    def test_bam_is_cut(self):
+    def check_bam(self, processes=3, **variables):
         if not shutil.which("samtools"):
             programs.skip_case(self, "needs samtools")
         bam = subprocess.run(["samtools", "import", "-0", "-", "-O", "bam"], check=True,
                              input=fastq(self.many), capture_output=True).stdout
-        result = self.attempt({"a.bam": bam}, 1)
+        result = self.attempt({"a.bam": bam}, 1, processes, **variables)
         if "need a build with htslib" in result.stderr:
             programs.skip_case(self, "needs htslib")
         self.check(result, self.many, 4)
+
+    def test_bam_is_cut(self):
+        self.check_bam()
+
+    def test_two_slices_of_bam_that_has_moved_can_be_read_at_once(self):
+        self.check_bam(1, AFTER_OPEN="mv a.bam b.bam", NESTED="1")
+
+    def test_the_same_reads_twice_are_refused_unless_that_is_meant(self):
+        few = self.many[:500]
+        for copy in [fastq(few), gzip.compress(fastq(few)), fasta(few).lower()]:
+            result = self.attempt({"a": fastq(few), "other": fastq(few[1:]), "b": copy}, 5000)
+            self.assertEqual((result.returncode, result.stdout), (1, ""))
+            self.assertIn("a and b have the same reads", result.stderr)
+        self.check(self.attempt({"a": None, "b": None}, 5000, ALLOWS_REPEATS="1"), few * 2, 2)
+
+    def test_files_that_only_have_equal_totals_pass(self):
+        files = {"a": b">0\nACGT\n", "b": b">0\nTGCA\n", "empty": b"", "also-empty": b""}
+        self.check(self.attempt(files, 5000), ["ACGT", "TGCA"], 2)
 
     def test_a_bad_file_aborts_the_job_and_is_named(self):
         text = fastq(self.many[:500])
@@ -106,6 +124,19 @@ class Slices(unittest.TestCase):
         self.assertIn("cannot open a.gz", result.stderr)
         self.assertEqual(len(result.stdout.splitlines()), 1 + len(self.many))
 
+    def test_so_does_one_whose_copy_differs_only_in_the_middle(self):
+        text = fastq(self.many[:500])
+        for host in "012":
+            (self.folder / host).mkdir()
+            (self.folder / host / "a.fq").write_bytes(text)
+        (self.folder / "0/next").write_bytes(text.replace(b"@250\n", b"@052\n"))
+        in_own_folder = ["sh", "-c", 'cd $RELAY_RANK && exec "$@"', "-"]
+        result = self.attempt({"a.fq": None}, 5000, IN_A_STATE="1",
+                              flags=["--restart", "--max-restarts", 1, *in_own_folder],
+                              AFTER_OPEN="mv next a.fq; kill -9 $PPID")
+        self.assertIn("changed during the run", result.stderr)
+        self.assertEqual(len(result.stdout.splitlines()), 1 + 500, result.stderr)
+
 
 class Paths(unittest.TestCase):
     def test_scattered_paths_and_cycles_are_found_in_a_job_of_any_size(self):
@@ -116,8 +147,9 @@ class Paths(unittest.TestCase):
                 self.assertEqual(result.returncode, 0, result.stderr)
 
     def test_a_node_that_is_added_twice_fails_the_job(self):
-        result = programs.run([*programs.launcher(2), programs.program("random-paths"), "twice"])
-        self.assertEqual(result.stderr.count("node 7 was added to Paths twice"), 2, result.stderr)
+        for how in ["twice", "shared"]:
+            result = programs.run([*programs.launcher(2), programs.program("random-paths"), how])
+            self.assertEqual(result.stderr.count("node 7 was added to Paths twice"), 2, result.stderr)
 
 
 if __name__ == "__main__":

@@ -3,15 +3,28 @@
 //   print-slices SLICE_BYTES FILE...
 //
 // The shell command in AFTER_OPEN runs in rank 0 of the first generation, once the files are open.
-// It has that process's id in $PPID.
+// It has that process's id in $PPID. With NESTED, each slice's first read has the next slice read
+// meanwhile. With IN_A_STATE, the slices are first read in a phase of a State. ALLOWS_REPEATS sets
+// that option.
 #include <cstdlib>
 #include <iostream>
 #include <relay/read_slices.hpp>
 #include <relay/relay.hpp>
+#include <utility>
 
 namespace {
 
-relay::Status print(relay::Job& job, relay::ReadSlices& reads) {
+relay::Status read_in_a_state(relay::Job& job, const relay::ReadSlices& reads,
+                              relay::Checkpoints& checkpoints) {
+  relay::Updates updates{job};
+  relay::State state{checkpoints, updates};
+  return state.run(1, [&](std::uint64_t /*phase*/) {
+    for (std::uint64_t slice = 0; slice < reads.slices(); ++slice)
+      reads.for_each_read(slice, [](const relay::Read&) {});
+  });
+}
+
+relay::Status print(relay::Job& job, relay::ReadSlices& reads, relay::Checkpoints& checkpoints) {
   if (reads.open(job) == relay::Status::failed) return relay::Status::failed;
   const char* const command = std::getenv("AFTER_OPEN");
   // NOLINTNEXTLINE(cert-env33-c): the test gives the command.
@@ -20,10 +33,17 @@ relay::Status print(relay::Job& job, relay::ReadSlices& reads) {
   }
   relay::Collectives all{job};
   if (all.barrier() == relay::Status::failed) return relay::Status::failed;
+  if (std::getenv("IN_A_STATE") != nullptr &&
+      read_in_a_state(job, reads, checkpoints) == relay::Status::failed) {
+    return relay::Status::failed;
+  }
   std::string own;
   const std::uint64_t end = reads.slices() * (job.rank() + 1) / job.size();
   for (std::uint64_t slice = reads.slices() * job.rank() / job.size(); slice < end; ++slice) {
+    bool is_nesting = std::getenv("NESTED") != nullptr;
     reads.for_each_read(slice, [&](const relay::Read& read) {
+      if (std::exchange(is_nesting, false))
+        reads.for_each_read((slice + 1) % reads.slices(), [](const relay::Read&) {});
       own += std::to_string(slice) + ' ' + std::to_string(read.number) + ' ';
       own.append(read.bases) += '\n';
     });
@@ -41,8 +61,11 @@ relay::Status print(relay::Job& job, relay::ReadSlices& reads) {
 
 int main(int argc, char** argv) {
   try {
-    relay::ReadSlices reads{{argv + 2, argv + argc}, {.slice_bytes = std::stoull(argv[1])}};
-    const auto attempt = [&](relay::Job& job) { return print(job, reads); };
+    relay::ReadSlices reads{{argv + 2, argv + argc},
+                            {.slice_bytes = std::stoull(argv[1]),
+                             .allows_repeats = std::getenv("ALLOWS_REPEATS") != nullptr}};
+    relay::Checkpoints checkpoints;
+    const auto attempt = [&](relay::Job& job) { return print(job, reads, checkpoints); };
     return relay::Job::join().run_with_recovery(attempt) ? 1 : 0;
   } catch (const relay::Error& error) {
     std::cerr << error.what() << '\n';

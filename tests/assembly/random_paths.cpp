@@ -1,11 +1,12 @@
 // Draws paths and cycles, scatters their nodes, and checks that relay::Paths finds just those.
-// With the argument `twice`, one node is added twice.
+// With the argument `twice`, one process adds a node twice, and with `shared` each adds it once.
 #include <algorithm>
 #include <iostream>
 #include <map>
 #include <random>
 #include <relay/paths.hpp>
 #include <relay/relay.hpp>
+#include <string_view>
 
 namespace {
 
@@ -82,12 +83,13 @@ bool finds_all(const relay::Job& job, relay::Collectives& all, std::uint64_t cou
 
 }  // namespace
 
-int main(int argc, char** /*argv*/) {
+int main(int argc, char** argv) {
   const relay::Job job = relay::Job::join();
   relay::Collectives all{job};
   if (argc > 1) {
     relay::Paths paths;
-    for (int time = 0; time < 2 && job.rank() == 0; ++time) paths.add(7, {}, {});
+    const int times = std::string_view{argv[1]} == "shared" ? 1 : job.rank() == 0 ? 2 : 0;
+    for (int time = 0; time < times; ++time) paths.add(7, {}, {});
     if (paths.contract(job, [](const relay::Path&) {}) == relay::Status::done) return 0;
     std::cerr << job.failure()->message << '\n';
     return 1;

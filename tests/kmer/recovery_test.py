@@ -98,6 +98,14 @@ class Checkpoints(RecoveryTest):
         self.assertIn("without counting the reads again", self.kmer(*saving, shape=(5, 2)).stderr)
         self.assert_same(self.take_output(), self.expected)
 
+    def test_a_job_that_is_refused_does_not_take_the_directory(self):
+        saved = temporary_folder(self)
+        self.kmer(*UNITIGS, "--checkpoint", saved)
+        before = set(saved.rglob("*"))
+        other = self.attempt([*launcher(2), KMER, *UNITIGS, "--checkpoint", saved, "-k", 25])
+        self.assert_one_error(other, "another -k")
+        self.assertEqual(set(saved.rglob("*")), before)
+
     def test_the_launchers_resume_demands_that_there_is_a_graph(self):
         saving = [*UNITIGS, "--checkpoint", temporary_folder(self)]
         demanding = [*launcher(2), "--resume", KMER, *saving]

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "crew/collectives.hpp"
-#include "input/read_digest.hpp"
+#include "reads/read_digest.hpp"
 
 namespace kmer {
 namespace {
@@ -47,13 +47,7 @@ std::vector<std::size_t> find_suspects(Team& team, const TotalsByInput& own_tota
   TotalsByInput all;
   for (const Tally& tally : gather_all(team, own)) all[tally.input] += tally.totals;
 
-  std::map<ReadTotals, int> inputs_with;
-  for (const auto& [input, totals] : all) ++inputs_with[totals];
-  std::vector<std::size_t> suspects;
-  for (const auto& [input, totals] : all) {
-    if (totals.records > 0 && inputs_with[totals] > 1) suspects.push_back(input);
-  }
-  return broadcast(team, suspects);
+  return broadcast(team, inputs_with_equal_totals(all));
 }
 
 }  // namespace

@@ -15,9 +15,6 @@ namespace kmer {
 /// Throws if two inputs have the same bytes, of which `digests` has one digest for each.
 void refuse_same_bytes(std::span<const InputFile> inputs, std::span<const std::uint64_t> digests);
 
-/// What one process has read of each input, by the input's number.
-using TotalsByInput = std::map<std::uint64_t, ReadTotals>;
-
 /// Collective, after a whole pass. It returns nowhere if two inputs hold the same reads, by
 /// digest_reads(). Only inputs with equal totals are read again for that.
 void refuse_same_reads(Team& team, std::span<const InputFile> inputs, const Holders& holders,

@@ -8,25 +8,11 @@
 
 #include "dna/text_block.hpp"
 #include "input/shares.hpp"
+#include "reads/read_digest.hpp"
 #include "reads/share_parser.hpp"
 #include "team/team.hpp"
 
 namespace kmer {
-
-/// These depend neither on the order of the reads, nor on how they are written down or shared out.
-struct ReadTotals {
-  std::uint64_t records = 0;
-  std::uint64_t bases = 0;
-  /// Of all letters. It tells apart most inputs of one size, such as the two of a pair.
-  std::uint64_t sum_of_codes = 0;
-
-  void operator+=(const ReadTotals& other) {
-    records += other.records;
-    bases += other.bases;
-    sum_of_codes += other.sum_of_codes;
-  }
-  auto operator<=>(const ReadTotals&) const = default;
-};
 
 struct ShareProgress {
   std::uint64_t bytes_read = 0;

@@ -1,14 +1,15 @@
-#include "input/read_digest.hpp"
+#include "reads/read_digest.hpp"
 
 #include <algorithm>
 #include <string>
 #include <string_view>
 
-#include "dna/hash.hpp"
-#include "team/team.hpp"
+#include "crew/hash.hpp"
 
-namespace kmer {
+namespace relay::reads {
 namespace {
+
+using crew::hash_of;
 
 /// The sum of a digest of each read. A read may be a chromosome, so it is taken in blocks.
 class SumOfReads {
@@ -44,9 +45,19 @@ class SumOfReads {
 
 }  // namespace
 
-std::uint64_t digest_reads(Team& team, const InputFile& input) {
+std::vector<std::size_t> inputs_with_equal_totals(const TotalsByInput& all) {
+  std::map<ReadTotals, int> inputs_with;
+  for (const auto& [input, totals] : all) ++inputs_with[totals];
+  std::vector<std::size_t> suspects;
+  for (const auto& [input, totals] : all) {
+    if (totals.records > 0 && inputs_with[totals] > 1) suspects.push_back(input);
+  }
+  return suspects;
+}
+
+std::uint64_t digest_reads(crew::Attendant& attendant, const InputFile& input) {
   const File file = input.open();
-  const std::unique_ptr<ByteSource> source = open_source(input, file, {}, {}, &team);
+  const std::unique_ptr<ByteSource> source = open_source(input, file, {}, {}, &attendant);
   LineReader lines{*source};
   RecordParser parser{input.format};
   SumOfReads reads;
@@ -58,9 +69,9 @@ std::uint64_t digest_reads(Team& team, const InputFile& input) {
       reads.begin_read(title.substr(0, title.find_first_of(" \t")));
     }
     reads.add_letters(letters);
-    team.attend();
+    attendant.attend();
   }
   return reads.sum();
 }
 
-}  // namespace kmer
+}  // namespace relay::reads
