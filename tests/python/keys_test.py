@@ -16,7 +16,7 @@ for phase in relay.State(checkpoints, updates).phases(3):
     if phase == 1 and sys.argv[1:]:
         os.environ["RELAY_KEY_FILE"] = "key"
         exec(sys.argv[1])
-print(len(counts.entries().keys))
+print(len(counts.local_entries().keys))
 """
 
 JOINS_TWICE = """
