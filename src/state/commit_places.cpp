@@ -4,12 +4,15 @@
 #include <map>
 
 #include "state/store.hpp"
+#include "state/tolerance.hpp"
 
 namespace relay::state {
 namespace {
 
-/// What each process that stays adopts is then about one part at most, with two copies.
-constexpr std::size_t stayers_per_leaver = 3;
+/// What each process that stays adopts is then about one part at most, with all its copies.
+std::size_t stayers_per_leaver(const Tolerance& tolerance) {
+  return std::max(tolerance.any, default_copies) + 1;
+}
 
 std::vector<int> renumber(std::span<const int> number_by_rank, std::span<const Rank> ranks) {
   std::map<int, int> new_by_old;
@@ -29,8 +32,15 @@ Sites sites_of_only(const Sites& sites, std::span<const Rank> ranks) {
 
 CommitPlaces place_among_all(const Sites& sites, Rank self, int copies) {
   const FailureDomains domains = choose_domains(sites, copies);
-  return {place_copies(domains.wide, self, copies, domains.narrow),
-          place_stripes(domains.wide, self, copies)};
+  CommitPlaces places{{}, place_stripes(domains.wide, self, copies), domains.count()};
+  if (!tolerance_of(places.nodes, copies).is_wide() || places.stripes.seats.empty()) {
+    places.holders_by_shard = place_copies(domains.wide, self, copies, domains.narrow);
+    return places;
+  }
+  // So no loss takes a small piece that would spare a large one.
+  for (const StripeSeat& seat : places.stripes.seats)
+    places.holders_by_shard.push_back(seat.holders);
+  return places;
 }
 
 void translate(CommitPlaces& places, std::span<const Rank> stayers) {
@@ -54,12 +64,14 @@ CommitPlaces place_commit(const Sites& sites, Rank self, int copies,
   for (Rank rank = 0; rank < std::ssize(sites.nodes); ++rank) {
     if (!std::ranges::binary_search(leavers, rank)) stayers.push_back(rank);
   }
-  if (leavers.empty() || stayers.size() < stayers_per_leaver * leavers.size())
-    return place_among_all(sites, self, copies);
+  if (leavers.empty() || stayers.empty()) return place_among_all(sites, self, copies);
   const Sites rest = sites_of_only(sites, stayers);
-  if (std::ranges::max(rest.nodes) < copies) return place_among_all(sites, self, copies);
+  const int nodes = choose_domains(rest, copies).count();
+  if (std::ranges::max(rest.nodes) < copies ||
+      stayers.size() < stayers_per_leaver(tolerance_of(nodes, copies)) * leavers.size())
+    return place_among_all(sites, self, copies);
 
-  CommitPlaces places;
+  CommitPlaces places{{}, {}, nodes};
   const bool is_leaver = std::ranges::binary_search(leavers, self);
   if (!is_leaver) {
     const auto place = std::ranges::lower_bound(stayers, self) - stayers.begin();

@@ -27,6 +27,8 @@ struct CommitPlaces {
   std::vector<std::vector<Rank>> holders_by_shard;
   /// A leaver has no seats and no rows.
   StripePlaces stripes;
+  /// How many hold anything of the commit.
+  int nodes = 0;
   std::vector<Adoption> adoptions = {};
   /// Ascending. Empty if the pieces are placed as if all stayed.
   std::vector<Rank> leavers = {};
@@ -34,7 +36,7 @@ struct CommitPlaces {
 };
 
 /// `leavers` are ascending. They are passed over only if the rest are nodes enough for all copies,
-/// and three times as many processes, since adopted shards have no parity.
+/// and many times as many processes, since adopted shards have no parity.
 CommitPlaces place_commit(const Sites& sites, Rank self, int copies, std::span<const Rank> leavers);
 
 }  // namespace relay::state

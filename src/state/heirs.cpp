@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "relay/updates/key.hpp"
@@ -11,7 +12,7 @@
 namespace relay::state {
 
 Heirs::Heirs(std::span<const int> node_of_rank, std::span<const int> launcher_of_rank,
-             std::vector<bool> is_heir, Rank planner)
+             std::vector<bool> is_heir, int copies, Rank planner)
     : node_of_(node_of_rank.begin(), node_of_rank.end()),
       launcher_of_(launcher_of_rank.begin(), launcher_of_rank.end()),
       is_heir_(std::move(is_heir)),
@@ -27,6 +28,7 @@ Heirs::Heirs(std::span<const int> node_of_rank, std::span<const int> launcher_of
   }
   node_count_ = nodes.size();
   launcher_count_ = launchers.size();
+  tolerance_ = tolerance_of(static_cast<int>(node_count_), copies);
   if (node_count_ == 1) {
     node_of_ = launcher_of_;
     node_count_ = launcher_count_;
@@ -35,26 +37,39 @@ Heirs::Heirs(std::span<const int> node_of_rank, std::span<const int> launcher_of
     std::iota(node_of_.begin(), node_of_.end(), 0);
     node_count_ = in_turn_.size();
   }
+  place_of_node_.resize(node_of_.size());
+  for (const Rank rank : in_turn_) place_of_node_[node_of_[rank]] = 1;
+  std::exclusive_scan(place_of_node_.begin(), place_of_node_.end(), place_of_node_.begin(), 0);
 }
 
-std::vector<Rank> Heirs::top_up(std::span<const Rank> holders, std::size_t wanted) {
+Spread Heirs::start_stripe(int rows) const {
+  return {static_cast<int>(node_count_), tolerance_.rack, rows};
+}
+
+bool Heirs::try_to_take(Rank rank, Spread& stripe) const {
+  const int place = place_of_node_[node_of_[rank]];
+  if (!is_heir_[rank] || !stripe.has_room_on(place)) return false;
+  stripe.add(place);
+  return true;
+}
+
+std::vector<Rank> Heirs::top_up(std::span<const Rank> holders) {
+  const std::size_t wanted = tolerance_.any + 1;
+  Spread nodes = start_stripe(tolerance_.any);
   std::vector<Rank>& ranks = ranks_counted_;
-  std::vector<int>& nodes = nodes_counted_;
   std::vector<int>& launchers = launchers_counted_;
   ranks.clear();
-  nodes.clear();
   launchers.clear();
-  const auto has_node_of = [&](Rank rank) { return std::ranges::count(nodes, node_of_[rank]) > 0; };
   const auto has_launcher_of = [&](Rank rank) {
     return std::ranges::count(launchers, launcher_of_[rank]) > 0;
   };
   const auto count_in = [&](Rank rank) {
     ranks.push_back(rank);
-    if (!has_node_of(rank)) nodes.push_back(node_of_[rank]);
     if (!has_launcher_of(rank)) launchers.push_back(launcher_of_[rank]);
   };
   for (const Rank rank : holders) {
     if (is_heir_[rank]) count_in(rank);
+    try_to_take(rank, nodes);
   }
   std::vector<Rank> added;
   while (true) {
@@ -63,16 +78,17 @@ std::vector<Rank> Heirs::top_up(std::span<const Rank> holders, std::size_t wante
     if (!lacks_a_node && !lacks_a_launcher && ranks.size() >= std::min(wanted, in_turn_.size()))
       return added;
     const Rank rank = next();
-    if (lacks_a_node ? has_node_of(rank) : lacks_a_launcher && has_launcher_of(rank)) continue;
     if (std::ranges::count(ranks, rank) > 0) continue;
+    if (lacks_a_node ? !try_to_take(rank, nodes) : lacks_a_launcher && has_launcher_of(rank))
+      continue;
     count_in(rank);
     added.push_back(rank);
   }
 }
 
-Rank Heirs::keep_one(std::span<const Rank> holders, std::set<int>& taken_nodes) const {
+Rank Heirs::keep_one(std::span<const Rank> holders, Spread& stripe) const {
   for (const Rank rank : holders) {
-    if (is_heir_[rank] && taken_nodes.insert(node_of_[rank]).second) return rank;
+    if (try_to_take(rank, stripe)) return rank;
   }
   return nobody;
 }
@@ -88,17 +104,18 @@ void Heirs::favour(std::span<const Rank> ranks_without_blocks, std::size_t block
     favoured_.push_back(empty[(turn_ + block) % empty.size()]);
 }
 
-Rank Heirs::add_one(std::set<int>& taken_nodes) {
+Rank Heirs::add_one(Spread& stripe) {
   for (auto place = favoured_.begin(); place != favoured_.end(); ++place) {
     const Rank rank = *place;
-    if (!taken_nodes.insert(node_of_[rank]).second) continue;
+    if (!try_to_take(rank, stripe)) continue;
     favoured_.erase(place);
     return rank;
   }
-  while (true) {
+  for (std::size_t tries = 0; tries < in_turn_.size(); ++tries) {
     const Rank rank = next();
-    if (taken_nodes.insert(node_of_[rank]).second) return rank;
+    if (try_to_take(rank, stripe)) return rank;
   }
+  return nobody;
 }
 
 }  // namespace relay::state

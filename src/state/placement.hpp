@@ -2,6 +2,7 @@
 // of the job's shape.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <span>
 #include <vector>
@@ -38,6 +39,8 @@ Sites sites_of(const Job& job);
 
 /// By rank: what copies and parity take for a node, and what for a launcher.
 struct FailureDomains {
+  int count() const { return std::ranges::max(wide) + 1; }
+
   std::vector<int> wide;
   std::vector<int> narrow;
 };

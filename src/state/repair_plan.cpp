@@ -1,7 +1,7 @@
 #include "state/repair_plan.hpp"
 
 #include <algorithm>
-#include <set>
+#include <optional>
 #include <utility>
 
 #include "relay/updates/key.hpp"
@@ -35,7 +35,8 @@ class Planner {
   Planner(const Census& census, const RepairTerms& terms, const FailureDomains& domains, Rank self)
       : census_(census),
         terms_(terms),
-        heirs_(domains.wide, domains.narrow, all_but(terms.non_heirs, domains.wide.size()), self),
+        heirs_(domains.wide, domains.narrow, all_but(terms.non_heirs, domains.wide.size()),
+               terms.copies, self),
         next_number_(static_cast<std::uint64_t>(self) << counter_bits) {}
 
   std::map<Rank, RepairOrders> plan() {
@@ -88,32 +89,44 @@ class Planner {
     return blocks;
   }
 
-  /// Each block gets a node of its own. If there are too few, some members get all their copies
-  /// instead, and so are never among those that the stripe has lost.
+  /// Each block gets a node of its own, and no rack more than the stripe has rows. If there is no
+  /// room for that, some members get all their copies instead, and so are never among those that
+  /// the stripe has lost.
   void repair_stripe(const Stripe& stripe) {
     const std::size_t nodes = heirs_.node_count();
     const std::size_t members = stripe.members.size();
     const bool is_kept = nodes >= stripe.rows + 2;
-    const std::size_t copied = is_kept ? members - std::min(members, nodes - stripe.rows) : members;
+    std::size_t copied = is_kept ? members - std::min(members, nodes - stripe.rows) : members;
     std::vector<BlockId> blocks = blocks_of(stripe);
     put_cheapest_to_copy_first(std::span{blocks}.first(members));
     if (!is_kept) blocks.resize(members);
     const Rank rebuilder = start_rebuild_if_needed(stripe, blocks);
 
+    std::optional<std::vector<Need>> needs;
+    // Its rows alone always fit.
+    while (!(needs = find_keepers(std::span{blocks}.subspan(copied), stripe.rows))) ++copied;
+    for (const BlockId& block : std::span{blocks}.first(copied)) {
+      if (!is_held(block)) needs->emplace_back(block, rebuilder);
+      const auto holders = is_held(block) ? census_.holders_of(block) : std::span{&rebuilder, 1};
+      for (const Rank heir : heirs_.top_up(holders)) needs->emplace_back(block, heir);
+    }
+    supply(stripe, rebuilder, std::move(*needs));
+  }
+
+  /// Returns those that must get their block, or nothing if some block has no room.
+  std::optional<std::vector<Need>> find_keepers(std::span<const BlockId> blocks,
+                                                std::uint32_t rows) {
     std::vector<Need> needs;
-    std::set<int> taken_nodes;
-    for (const BlockId& block : std::span{blocks}.subspan(copied)) {
-      keepers_[block] = heirs_.keep_one(census_.holders_of(block), taken_nodes);
+    Spread spread = heirs_.start_stripe(static_cast<int>(rows));
+    for (const BlockId& block : blocks) {
+      keepers_[block] = heirs_.keep_one(census_.holders_of(block), spread);
       if (keepers_[block] == nobody) needs.emplace_back(block, nobody);
     }
-    for (auto& [block, heir] : needs) keepers_[block] = heir = heirs_.add_one(taken_nodes);
-    for (const BlockId& block : std::span{blocks}.first(copied)) {
-      if (!is_held(block)) needs.emplace_back(block, rebuilder);
-      const auto holders = is_held(block) ? census_.holders_of(block) : std::span{&rebuilder, 1};
-      for (const Rank heir : heirs_.top_up(holders, terms_.copies + 1))
-        needs.emplace_back(block, heir);
+    for (auto& [block, heir] : needs) {
+      keepers_[block] = heir = heirs_.add_one(spread);
+      if (heir == nobody) return std::nullopt;
     }
-    supply(stripe, rebuilder, std::move(needs));
+    return needs;
   }
 
   void rebuild_members(const Stripe& stripe) {
@@ -125,8 +138,7 @@ class Planner {
   void top_up_copies() {
     for (const auto& [id, shard] : census_.by_shard) {
       if (shard.is_in_stripe) continue;
-      for (const Rank heir : heirs_.top_up(shard.holders, terms_.copies + 1))
-        copy({{id}, heir}, {shard.stripe});
+      for (const Rank heir : heirs_.top_up(shard.holders)) copy({{id}, heir}, {shard.stripe});
     }
   }
 

@@ -88,7 +88,7 @@ struct RepairOrders {
 };
 
 /// By rank, for those that have anything to do. If it restores redundancy, the commit must be
-/// whole. The heirs alone then have it, and may lose `copies` nodes.
+/// whole. The heirs alone then have it, with the tolerance of their number.
 std::map<Rank, RepairOrders> plan_repair(const Census& census, const RepairTerms& terms,
                                          const FailureDomains& domains, Rank planner);
 

@@ -5,6 +5,7 @@
 
 #include "os/text.hpp"
 #include "state/owners.hpp"
+#include "state/tolerance.hpp"
 
 namespace relay::state {
 namespace {
@@ -104,14 +105,16 @@ bool has_phases_of(const Directory& directory, const Manifest& manifest) {
 }
 
 void take_from_memory(RestorePlan::Choice& choice, const CommitSummary& commit,
-                      const std::optional<Directory>& directory) {
+                      const std::optional<Directory>& directory, int nodes) {
   take_manifest(choice, Source::memory, commit.manifest);
   choice.is_written = directory && has_phases_of(*directory, commit.manifest);
   choice.entries = estimate_entries(commit);
   const bool must_be_written =
       directory && !choice.is_written && commit.manifest.is_worth_writing();
   // Without copies, a sequel would not outlive the next loss.
-  choice.repair.restores_redundancy = choice.repair.copies > 0 && !must_be_written;
+  choice.repair.restores_redundancy =
+      choice.repair.copies > 0 && !must_be_written &&
+      can_be_repaired(commit.manifest.nodes, nodes, choice.repair.copies);
   choice.repair.ranks_without_blocks = commit.ranks_without_blocks;
 }
 
@@ -129,7 +132,7 @@ RestorePlan plan_restore(std::span<const Inventory> by_rank, const StoreSummary&
 
   const CommitSummary* const newest = store.newest_whole();
   if (newest != nullptr && newest->manifest.serial >= serial_on_disk) {
-    take_from_memory(plan.choice, *newest, directory);
+    take_from_memory(plan.choice, *newest, directory, job.nodes);
     choose_owners(plan.choice, by_rank, last_seen(store, newest), job);
     return plan;
   }

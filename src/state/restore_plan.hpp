@@ -79,6 +79,8 @@ struct Circumstances {
   CheckpointOptions options = {};
   /// By which the containers were made, as Manifest::owners.
   Bytes owners = {};
+  /// As FailureDomains::count().
+  int nodes = 1;
 };
 
 /// Takes the newest commit that is whole, in memory or in the directory. Throws Error if that

@@ -192,8 +192,10 @@ RestorePlan Keeper::Restorer::make_plan(std::span<const Inventory> inventories,
                                         const MergedReports& reports) {
   const StoreSummary held = summarize(inventories, reports);
   if (directory_) disk_.discard_stale_first_state(held);
-  RestorePlan plan = plan_restore(inventories, held, directory_,
-                                  {store_.options, encode_owners(*updates_.partition_map())});
+  RestorePlan plan =
+      plan_restore(inventories, held, directory_,
+                   {store_.options, encode_owners(*updates_.partition_map()),
+                    choose_domains(sites_of(job_), copies_in(store_.options)).count()});
   // Another job may have published it just before the claim was replaced.
   if (plan.choice.source == Source::disk) disk_.take_up(plan.written);
   // After the choice, which may be a commit whose publisher did not live to sync its name.

@@ -7,6 +7,7 @@
 
 #include "os/text.hpp"
 #include "state/step_times.hpp"
+#include "state/tolerance.hpp"
 
 namespace relay::state {
 namespace {
@@ -54,6 +55,7 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
   std::vector<NewPiece> new_pieces = pieces_.agree(exchange_, started, parts, last, leavers);
   has_leavers_ = leavers > 0;
   if (has_leavers_) place_around_leavers(is_leaving);
+  started.manifest.nodes = places_.nodes;
   times.note("comparing");
 
   std::vector<std::size_t> copied;
@@ -129,11 +131,10 @@ bool Saver::drop_shards_of_leavers(std::uint64_t serial) {
 
 bool Saver::is_coded(const Manifest& manifest, const NewPiece& added) const {
   const std::size_t large_bytes = store_.options.large_part_bytes;
-  // All copies from a node take two or three of its links. Among many, each has little credit.
-  const bool counts_by_node = std::cmp_greater_equal(job_.node_count(), least_wide_group);
-  const auto parts = counts_by_node ? job_.node_count() : manifest.ranks;
-  return (places_.is_leaver || !places_.stripes.seats.empty()) &&
-         added.plain_bytes_of_container / parts >= large_bytes &&
+  // A wide job would make so many copies that only a trifle is worth them.
+  const bool is_large = tolerance_of(places_.nodes, copies_in(store_.options)).is_wide() ||
+                        added.plain_bytes_of_container / manifest.ranks >= large_bytes;
+  return (places_.is_leaver || !places_.stripes.seats.empty()) && is_large &&
          manifest.pieces[added.piece].plain_bytes / manifest.ranks >=
              large_bytes / least_coded_changes;
 }

@@ -86,12 +86,14 @@ struct Manifest {
   bool is_plain = false;
   /// The last of the containers. The label does not stand for these.
   std::vector<LaterContainer> later = {};
+  /// On how many its pieces were placed. It is not written to disk.
+  int nodes = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
                     self.names, self.operations, self.value_names, self.pieces, self.is_plain,
-                    self.later);
+                    self.later, self.nodes);
   }
 
   /// Its place among the containers.

@@ -10,9 +10,6 @@
 
 namespace relay::state {
 
-/// From so many nodes on, a node shares its stripes with far more others than it would its copies.
-constexpr std::size_t least_wide_group = 30;
-
 /// A shard's place in its stripe.
 struct StripeSeat {
   /// The stripe's first seat is that of this shard of this rank's part.
@@ -40,7 +37,8 @@ struct StripePlaces {
   std::vector<RowPlace> rows;
 };
 
-/// All members and holders of a stripe are on different nodes, and it has at least `copies` rows.
+/// All members and holders of a stripe are on different nodes, and it outlives what
+/// tolerance_of() says.
 StripePlaces place_stripes(std::span<const int> node_of_rank, Rank origin, int copies);
 
 }  // namespace relay::state
