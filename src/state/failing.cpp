@@ -20,10 +20,11 @@ namespace {
 constexpr const char* too_little_memory = "too little memory for a State: ";
 
 /// Each resource, and how a message begins that is about its lack.
-constexpr std::array<std::pair<const char*, const char*>, 3> lacks{
+constexpr std::array<std::pair<const char*, const char*>, 4> lacks{
     {{"memory", too_little_memory},
      {"descriptors", "too few descriptors for a State: "},
-     {"threads", "too few threads for a State: "}}};
+     {"threads", "too few threads for a State: "},
+     {"readable input", "its input is unfit: "}}};
 
 }  // namespace
 
