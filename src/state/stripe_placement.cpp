@@ -36,20 +36,48 @@ std::size_t most_members_for(const Tolerance& tolerance, int copies) {
   return tolerance.any > copies + 2 ? 17 : 14;
 }
 
+/// A much larger node gives some of its processes to other groups, if its rack has room there.
+/// Otherwise the few others of its own would have to hold the parity of all its stripes.
+void share_out_large_nodes(std::vector<Group>& groups, std::span<const Node> nodes,
+                           const Tolerance& tolerance) {
+  const auto count = static_cast<int>(nodes.size());
+  std::vector<Spread> spreads(groups.size(), Spread{count, tolerance.rack, tolerance.any});
+  std::vector<std::size_t> sizes;
+  for (int node = 0; node < count; ++node) {
+    spreads[node % groups.size()].add(node);
+    sizes.push_back(nodes[node].size());
+  }
+  std::ranges::sort(sizes);
+  const std::size_t usual_size = sizes[sizes.size() * 9 / 10];
+  for (int node = 0; node < count; ++node) {
+    const std::size_t shares = std::min(nodes[node].size() / usual_size, groups.size());
+    for (std::size_t step = 1; step < shares; ++step) {
+      const std::size_t other = (node + step) % groups.size();
+      if (!spreads[other].has_room_on(node)) continue;
+      spreads[other].add(node);
+      Node& rest = groups[node % groups.size()][node / groups.size()];
+      const auto share = rest.end() - static_cast<std::ptrdiff_t>(nodes[node].size() / shares);
+      groups[other].emplace_back(share, rest.end());
+      rest.erase(share, rest.end());
+    }
+  }
+}
+
 /// Nodes are dealt to the groups in turn, whatever their sizes, so a rack has few of each. A group
 /// is about one stripe wide, so few sets of nodes share a stripe.
 Group find_group(std::span<const Node> nodes, Rank origin, const Tolerance& tolerance,
                  std::size_t most_members) {
   const std::size_t least = tolerance.rack > tolerance.any ? 2 : 1;
-  const std::size_t groups =
-      tolerance.is_wide() ? std::max(least, nodes.size() / (most_members + tolerance.any)) : 1;
+  std::vector<Group> groups(
+      tolerance.is_wide() ? std::max(least, nodes.size() / (most_members + tolerance.any)) : 1);
+  for (std::size_t node = 0; node < nodes.size(); ++node)
+    groups[node % groups.size()].push_back(nodes[node]);
+  share_out_large_nodes(groups, nodes, tolerance);
   const auto has_origin = [&](const Node& node) {
     return std::ranges::binary_search(node, origin);
   };
-  const std::size_t home = std::ranges::find_if(nodes, has_origin) - nodes.begin();
-  Group group;
-  for (std::size_t node = home % groups; node < nodes.size(); node += groups)
-    group.push_back(nodes[node]);
+  Group group = std::move(*std::ranges::find_if(
+      groups, [&](const Group& each) { return std::ranges::any_of(each, has_origin); }));
   std::ranges::stable_sort(group, std::greater{}, &Node::size);
   return group;
 }

@@ -39,11 +39,13 @@ class LastCommit(DrainTest):
 
 class NoRoom(DrainTest):
     def assert_is_refused(self, story, **environment):
+        self.hold("retrying", 1, range(7))
         self.start_story(story, 7, **environment)
         with started(self.order_command("drain", range(3, 7), through=0)) as drain:
             self.await_failure()
             self.release()
             refusal = finish(drain).stderr
+        self.release("retrying")
         self.assertEqual(set(self.finish().values()), {0}, self.log)
         self.assertIn("too little memory", refusal, self.log)
         self.assertEqual(self.kept_by(range(7)), 24 << 20, self.log)
@@ -53,7 +55,9 @@ class NoRoom(DrainTest):
 
     def test_between_two_runs_and_the_heirs_keep_nothing_of_it(self):
         self.assert_is_refused("between-runs")
-        self.assertEqual({grown for _, grown in self.numbers_after("holds")}, {0}, self.log)
+        # Hosts give up one by one from the fifth try on, and there may be room for the last.
+        growth = {kib for generation, kib in self.numbers_after("holds") if generation < 5}
+        self.assertEqual(growth, {0}, self.log)
 
 
 if __name__ == "__main__":

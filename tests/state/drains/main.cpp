@@ -4,6 +4,7 @@
 //   first-phase   In its first phase, of which slices are committed.
 //   between-runs  Between two calls of run().
 // In the last two, hosts 0 to 2 have little room for a hand-over, and host 0 has the least.
+// Their retries wait at a second gate.
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -44,7 +45,7 @@ class Program {
     const auto failure = job_.run_with_recovery([&](relay::Job& /*job*/) {
       if (is_small) return count();
       limit_room(RLIM_INFINITY);
-      if (job_.generation() > 0) fmt::print("holds {} {}\n", launch_rank_, grown_kib());
+      if (job_.generation() > 0) fmt::print("holds {} {}\n", job_.generation(), grown_kib());
       const Status status = fill();
       if (host_ < 3) limit_room(host_ == 0 ? 12 << 20 : 24 << 20);
       return status;
@@ -56,12 +57,15 @@ class Program {
   }
 
  private:
+  bool is_gate_shut(const char* moment) const {
+    return std::filesystem::exists(gates_ / fmt::format("{}-1-{}", moment, launch_rank_));
+  }
+
   void wait_at_gate() {
     if (job_.generation() > 0) return;
     held_at_gate_ = checkpoints_.held_bytes();
     fmt::print("held making 1\n");
-    while (std::filesystem::exists(gates_ / fmt::format("making-1-{}", launch_rank_)))
-      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+    while (is_gate_shut("making")) std::this_thread::sleep_for(std::chrono::milliseconds{10});
   }
 
   std::size_t grown_kib() const {
@@ -88,6 +92,12 @@ class Program {
     relay::Array<std::uint64_t> table{updates, large_entries};
     relay::State state{checkpoints_, updates};
     const auto noise = [](std::uint64_t index) { return relay::detail::hash_key(index + 1); };
+    if (story_ == "first-phase") table.local().fill(noise);
+    if (state.restore() == Status::failed) return Status::failed;
+    while (job_.generation() > 0 && is_gate_shut("retrying")) {
+      if (job_.failure()) return Status::failed;
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+    }
     if (story_ == "between-runs") {
       if (state.run(1, [&](std::uint64_t) { table.local().fill(noise); }) == Status::failed)
         return Status::failed;
@@ -95,9 +105,8 @@ class Program {
       if (job_.failure()) return Status::failed;
       if (state.run(2, [](std::uint64_t) {}) == Status::failed) return Status::failed;
     } else {
-      table.local().fill(noise);
       const auto make = [&](std::uint64_t /*round*/, std::uint64_t slice) {
-        if (slice >= slices / 2) wait_at_gate();
+        if (slice >= 4 * static_cast<std::uint64_t>(job_.size())) wait_at_gate();
         table.add(slice, 1);
       };
       if (state.run_resumable(1, slices, make) == Status::failed) return Status::failed;

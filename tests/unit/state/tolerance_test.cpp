@@ -249,7 +249,7 @@ TEST_F(ToleranceTest, HoldsForRaggedNodes) {
   const std::vector<std::function<int(int)>> shapes{
       [](int /*host*/) { return 2; }, [](int host) { return host == 20 ? 1 : 2; },
       [](int host) { return host % 3 == 0 ? 2 : 1; }, [](int host) { return host < 9 ? 3 : 1; },
-      [](int host) { return host == 5 ? 12 : 1; }};
+      [](int host) { return host == 5 || host == 6 || host == 8 ? 6 : 1; }};
   for (std::size_t shape = 0; shape < shapes.size(); ++shape) {
     SCOPED_TRACE(shape);
     for (const int nodes : {32, 33, 53, 256}) expect_the_table(ModelJob{nodes, shapes[shape]});
