@@ -167,8 +167,8 @@ void CommitReader::for_each_section(std::size_t container, std::size_t part,
     throw MisuseError(concat("there is no part ", part, ": the commit has ", parts()));
   const Manifest& manifest = written_.manifest;
   const std::size_t place = place_of(written_, container);
-  for (std::size_t piece = 0; piece < manifest.pieces.size(); ++piece) {
-    if (manifest.pieces[piece].container != place) continue;
+  const state::PieceRange chain = chain_of(manifest.pieces, place, state::Stage::with_slices);
+  for (std::size_t piece = chain.first; piece < chain.end(); ++piece) {
     const auto pass_on = [&](Section kind, std::string_view plain) {
       visit(manifest.pieces[piece].depth == 0, kind, plain);
       return true;
@@ -185,13 +185,13 @@ void CommitReader::for_each_section(std::size_t container, std::size_t part,
 detail::Columns CommitReader::read(std::size_t container, const RecordLayout& layout,
                                    std::size_t part) const {
   const std::vector<state::Piece>& pieces = written_.manifest.pieces;
-  const auto first =
-      std::ranges::find(pieces, place_of(written_, container), &state::Piece::container);
+  const state::PieceRange chain =
+      chain_of(pieces, place_of(written_, container), state::Stage::with_slices);
   const std::uint64_t stored = find(static_cast<int>(container)).bytes;
   const std::uint64_t plain =
-      written_.manifest.is_plain || first == pieces.end()
+      written_.manifest.is_plain || chain.count == 0
           ? stored
-          : std::min(first->plain_bytes, most_reserved_per_stored_byte * stored);
+          : std::min(pieces[chain.first].plain_bytes, most_reserved_per_stored_byte * stored);
   PartBuilder builder{layout, plain / parts() * 9 / 8};
   for_each_section(container, part,
                    [&](bool is_of_first_piece, Section kind, std::string_view bytes) {

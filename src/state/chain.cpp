@@ -22,6 +22,17 @@ std::uint64_t most_chain_bytes(const Survey& survey) {
 
 }  // namespace
 
+PieceRange chain_of(std::span<const Piece> pieces, std::size_t container, Stage stage) {
+  PieceRange chain;
+  const auto first = std::ranges::lower_bound(pieces, container, {}, &Piece::container);
+  for (auto piece = first; piece != pieces.end() && piece->container == container; ++piece) {
+    if (stage == Stage::start_of_phase && piece->is_of_slices != 0) break;
+    if (piece->depth == 0) chain = {static_cast<std::size_t>(piece - pieces.begin())};
+    ++chain.count;
+  }
+  return chain;
+}
+
 /// A full chain loses its last piece, and each before it that is no larger than those after it. So
 /// a change is written again only a few times, however many commits follow.
 std::size_t pieces_to_keep(std::span<const Piece> chain) {
@@ -32,6 +43,12 @@ std::size_t pieces_to_keep(std::span<const Piece> chain) {
     replaced_bytes += chain[--kept].plain_bytes;
   }
   return kept;
+}
+
+std::size_t pieces_to_keep_for_slices(std::span<const Piece> chain) {
+  const std::size_t kept = pieces_to_keep(chain);
+  const std::size_t of_start = std::ranges::count(chain, 0U, &Piece::is_of_slices);
+  return kept == 0 || of_start >= most_pieces_in_chain ? 0 : std::max(kept, of_start);
 }
 
 std::uint64_t likely_changed_bytes(const Activity& before, std::uint64_t updates_sent) {

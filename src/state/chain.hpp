@@ -13,7 +13,18 @@ namespace relay::state {
 /// A restore takes an epoch for each, and plans for each as for a container.
 constexpr std::size_t most_pieces_in_chain = 6;
 
-/// What one commit has added for one container. It is never changed.
+/// Of a part, or summed over the job, when it does not depend on who owns which keys.
+struct Fingerprint {
+  std::uint64_t entries = 0;
+  /// 0 if a copy of the same values might have another.
+  std::uint64_t digest = 0;
+
+  bool matches(const Fingerprint& other) const {
+    return entries == other.entries && (digest == other.digest || digest == 0 || other.digest == 0);
+  }
+};
+
+/// What one commit has added for one container. Its shards are never changed.
 struct Piece {
   std::uint64_t container = 0;
   /// Its place in the chain.
@@ -22,10 +33,33 @@ struct Piece {
   std::uint64_t serial = 0;
   /// In the whole job.
   std::uint64_t plain_bytes = 0;
+  /// Of the container, as the chain has it up to here. An older file has all zeros.
+  Fingerprint contents = {};
+  /// Its place among the pieces of the commit that added it. It is not written to disk.
+  std::uint32_t first_place = 0;
+  /// It is of the slices of a phase that has not ended. Such pieces follow the container's others,
+  /// and go on with their chain or begin a new one.
+  std::uint32_t is_of_slices = 0;
 };
+
+/// Some of a commit's pieces, which follow each other.
+struct PieceRange {
+  std::size_t first = 0;
+  std::size_t count = 0;
+
+  std::size_t end() const { return first + count; }
+};
+
+/// A commit in the middle of a phase has each container twice. Any other has the same for both.
+enum class Stage : std::uint8_t { start_of_phase, with_slices };
+
+/// `pieces` are all of one commit.
+PieceRange chain_of(std::span<const Piece> pieces, std::size_t container, Stage stage);
 
 /// How many of the chain's first pieces the next is told against. It replaces the others.
 std::size_t pieces_to_keep(std::span<const Piece> chain);
+/// The same for a piece of slices, which is told against all of the phase's start or none of it.
+std::size_t pieces_to_keep_for_slices(std::span<const Piece> chain);
 
 /// Of one container, in one process or summed over the job.
 struct Survey {
@@ -39,6 +73,7 @@ struct Survey {
   /// How many processes have not listed their changes.
   std::uint64_t given_up = 0;
   std::uint64_t processes = 1;
+  Fingerprint contents = {};
 };
 
 /// Of one process and one container, from one commit to the next.

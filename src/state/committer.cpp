@@ -1,5 +1,6 @@
 #include "state/committer.hpp"
 
+#include <set>
 #include <utility>
 
 #include "job/custody.hpp"
@@ -56,7 +57,18 @@ HeldCommit& Keeper::Committer::save(HeldCommit started) {
   const bool is_leaving = JobAccess{job_}.leaves_at_commit();
   if (is_leaving) forecast_.hold_leavers();
   const auto free_older = [&] { free_all_but(serial); };
-  saver_.pieces().carry(contents_.later().carry(exchange_));
+  std::map<std::size_t, Handling> handlings;
+  if (started.manifest.half_done.has_start) handlings = plan_to_keep_start();
+  const auto is_awaited = [this](const Piece& piece) {
+    return piece.is_of_slices == 0 && contents_.later().is_unmade(piece.container);
+  };
+  std::set<std::size_t> starts;
+  for (const auto& [container, handling] : handlings) starts.insert(container);
+  carry(std::move(handlings), [&](const Piece& piece) {
+    return starts.contains(piece.container) ? piece.is_of_slices == 0 && last == nullptr
+                                            : is_awaited(piece);
+  });
+  contents_.restored().keep_only(is_awaited);
   try {
     return saver_.save(std::move(started), contents_.parts(), last, free_older, is_leaving);
   } catch (const std::bad_alloc&) {
@@ -67,8 +79,48 @@ HeldCommit& Keeper::Committer::save(HeldCommit started) {
   }
 }
 
+/// A container whose chain was cut for other owners must be saved whole. If the slices have left it
+/// alone, that serves as its start too.
+std::map<std::size_t, Handling> Keeper::Committer::plan_to_keep_start() {
+  const Parts parts = contents_.parts();
+  std::map<std::size_t, Handling> handlings;
+  for (std::size_t container = 0; container < parts.size(); ++container) {
+    handlings[container] = {.keeps_start = true,
+                            .saves_part = parts[container] != &LaterContainers::stand_in()};
+  }
+  std::vector<std::size_t> foreign;
+  std::vector<std::uint64_t> changed;
+  for (const auto& [container, digest] : digests_) {
+    if (!handlings[container].saves_part || contents_.later().is_new_in_phase(container)) continue;
+    foreign.push_back(container);
+    changed.push_back(parts[container]->digest() != digest ? 1 : 0);
+  }
+  if (!foreign.empty()) exchange_.add_up_words(std::as_writable_bytes(std::span{changed}));
+  for (std::size_t index = 0; index < foreign.size(); ++index) {
+    if (changed[index] == 0) handlings.erase(foreign[index]);
+  }
+  return handlings;
+}
+
+void Keeper::Committer::carry(std::map<std::size_t, Handling> handlings,
+                              const RestoredShards::Filter& is_carried) {
+  for (auto& [container, chain] : contents_.restored().carry(exchange_, is_carried)) {
+    Handling& handling = handlings[container];
+    handling.carried = std::move(chain);
+    handling.saves_part = handling.saves_part && handling.keeps_start;
+  }
+  saver_.pieces().handle(std::move(handlings));
+}
+
+/// What the restore has not dealt out goes along as it is, and so does what that builds on.
 HeldCommit& Keeper::Committer::save_anew(HeldCommit started) {
-  saver_.pieces().carry(contents_.later().carry(exchange_));
+  RestoredShards& restored = contents_.restored();
+  const auto is_carried = [&](const Piece& piece) {
+    return contents_.parts()[piece.container] == &LaterContainers::stand_in() ||
+           restored.has_slices_in(piece.container);
+  };
+  carry({}, is_carried);
+  restored.keep_only(is_carried);
   return saver_.save(std::move(started), contents_.parts(), nullptr, [] {});
 }
 
@@ -76,6 +128,7 @@ void Keeper::Committer::complete(HeldCommit started) {
   HeldCommit& commit = save(std::move(started));
   disk_.write(commit);
   confirm(commit);
+  contents_.later().note_commit(commit.manifest.half_done.has_start);
   // A job that has started afresh only does again what it had done, and might for ever.
   if (!has_gone_back_) job_.note_progress();
 }
@@ -94,7 +147,7 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, HalfDone half_done) {
   commit.manifest.was_filled = first_.is_filled;
   commit.manifest.operations = contents_.types().operations();
   commit.manifest.value_names = contents_.types().value_names();
-  commit.manifest.later = contents_.later().records();
+  commit.manifest.later = contents_.later().records(commit.manifest.half_done.has_start);
   commit.writer = disk_.claim();
   contents_.receipts().save_only_from(phases);
   for (const detail::KeptPart* const part : contents_.parts()) {
@@ -111,7 +164,6 @@ void Keeper::Committer::confirm(HeldCommit& commit) {
   last_commit_ = &commit;
   commit.is_confirmed = true;
   digests_.clear();
-  if (!commit.manifest.is_sequel()) contents_.later().note_commit();
   sent_at_last_commit_.clear();
   for (const auto* part : contents_.parts()) sent_at_last_commit_.push_back(part->updates_sent());
   store_.confirmed_phases = phases_ = commit.manifest.phases;
@@ -138,10 +190,15 @@ void Keeper::Committer::free_all_but(std::uint64_t serial) {
   job_.note_secured(store_);
 }
 
-void Keeper::Committer::note_restored_contents() {
-  if (!last_commit_->manifest.is_sequel()) return;
-  for (const std::size_t container : contents_.containers())
-    digests_[container] = contents_.parts()[container]->digest();
+void Keeper::Committer::note_restored_contents(
+    const std::map<std::size_t, std::uint64_t>& digests) {
+  for (const std::size_t container : contents_.containers()) {
+    if (!last_commit_->manifest.is_sequel() && !saver_.pieces().is_chain_disowned(container))
+      continue;
+    const auto known = digests.find(container);
+    digests_[container] =
+        known != digests.end() ? known->second : contents_.parts()[container]->digest();
+  }
 }
 
 void Keeper::Committer::note_added(std::size_t container) {

@@ -39,8 +39,9 @@ class Keeper::Committer {
   HeldCommit& save_anew(HeldCommit started);
   void confirm(HeldCommit& commit);
 
-  /// Call it at the end of a restore. A sequel has no shards to compare the containers with.
-  void note_restored_contents();
+  /// Call it at the end of a restore, with any digests that are at hand. A sequel has no shards to
+  /// compare the containers with, and a chain that was carried has other keys.
+  void note_restored_contents(const std::map<std::size_t, std::uint64_t>& digests);
   /// The same for a container that is kept from now on.
   void note_added(std::size_t container);
   /// Whether this process's part holds what the last commit or restore left in it. A write through
@@ -56,6 +57,10 @@ class Keeper::Committer {
 
  private:
   HeldCommit& save(HeldCommit started);
+  /// By container, for a commit of slices.
+  std::map<std::size_t, Handling> plan_to_keep_start();
+  /// Adds those of the RestoredShards to the handlings, and gives these to the PieceMaker.
+  void carry(std::map<std::size_t, Handling> handlings, const RestoredShards::Filter& is_carried);
   /// Saves, writes and confirms it.
   void complete(HeldCommit started);
   /// Frees every commit but that one, and the one of which it is a sequel.

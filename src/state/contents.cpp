@@ -58,7 +58,7 @@ std::vector<std::size_t> Keeper::Contents::containers() const {
 }
 
 void Keeper::Contents::take_up(const RestorePlan::Choice& choice) {
-  later_.take_up(choice);
+  later_.take_up(choice.manifest.later);
   list_later_parts();
 }
 
@@ -75,8 +75,17 @@ std::vector<std::size_t> Keeper::Contents::add_new(Exchange& exchange) {
   std::vector<std::size_t> places;
   for (const auto& [number, part] : added) places.push_back(later_.add(number, *part));
   list_later_parts();
-  later_.fill(exchange, store_, parts_, *updates_.partition_map());
+  restored_.deal(exchange, store_, parts_, later_.take_unfilled(), Stage::start_of_phase,
+                 *updates_.partition_map());
   return places;
+}
+
+void Keeper::Contents::take_in_slices(Exchange& exchange) {
+  std::vector<bool> is_dealt(parts_.size());
+  for (const std::size_t container : containers())
+    is_dealt[container] = restored_.has_slices_in(container);
+  restored_.deal(exchange, store_, parts_, std::move(is_dealt), Stage::with_slices,
+                 *updates_.partition_map());
 }
 
 void Keeper::Contents::align_values(Exchange& exchange) const {

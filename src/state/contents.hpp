@@ -10,6 +10,7 @@
 #include "state/kept_types.hpp"
 #include "state/later_containers.hpp"
 #include "state/receipts.hpp"
+#include "state/restored_shards.hpp"
 #include "state/saver.hpp"
 
 namespace relay::state {
@@ -29,6 +30,9 @@ class Keeper::Contents {
   /// Keeps and fills the containers that are new, and returns their places.
   std::vector<std::size_t> add_new(Exchange& exchange);
 
+  /// Replaces the start of the phase with what the restored commit has of its slices.
+  void take_in_slices(Exchange& exchange);
+
   /// Later containers may have been destroyed.
   void require_unchanged();
   void require_types_of(const WrittenCommit& written) const;
@@ -39,6 +43,7 @@ class Keeper::Contents {
   /// The places of the program's containers that exist.
   std::vector<std::size_t> containers() const;
   LaterContainers& later() { return later_; }
+  RestoredShards& restored() { return restored_; }
   /// The number of parts, if it is none of them.
   std::size_t index_of(const detail::KeptPart& part) const;
   std::uint64_t digest_of_places() const;
@@ -68,6 +73,7 @@ class Keeper::Contents {
   std::vector<Rank> makers_;
   Receipts receipts_;
   LaterContainers later_;
+  RestoredShards restored_;
   /// Of those that the Store has seen.
   std::uint64_t restore_number_ = 0;
 };

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/broken_invariant.hpp"
 #include "os/mapping.hpp"
+#include "state/piece_maker.hpp"
 #include "state/receipts.hpp"
 
 namespace relay::state {
@@ -19,7 +21,7 @@ constexpr std::size_t batch_bytes = 1 << 20;
 }  // namespace
 
 Dealer::Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,
-               std::vector<bool> is_dealt, const RestorePlan::Choice& choice,
+               std::vector<bool> is_dealt, Stage stage, const RestorePlan::Choice& choice,
                std::span<const Task> tasks)
     : rank_(job.rank()),
       store_(store),
@@ -28,6 +30,10 @@ Dealer::Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* c
       choice_(choice),
       tasks_(tasks) {
   dealt_.fill(std::vector<Bytes>(job.size()));
+  for (std::size_t container = 0; container < parts.size(); ++container) {
+    chains_.push_back(is_dealt_[container] ? chain_of(choice.manifest.pieces, container, stage)
+                                           : PieceRange{});
+  }
   const std::uint64_t serial = choice.manifest.serial;
   const bool is_known = store.dealt.serial == serial && store.dealt.writer == choice.writer;
   if (choice.uses_disk() && !is_known) store.dealt = {serial, choice.writer};
@@ -84,15 +90,37 @@ void Dealer::deal(const Task& task, const std::optional<Directory>& directory,
 void Dealer::deal_out(Exchange& exchange, const std::optional<Directory>& directory) {
   // A later piece overrides an earlier one, which another process may deal.
   std::size_t depths = 0;
-  for (const Piece& piece : choice_.manifest.pieces) {
-    if (is_dealt_[piece.container]) depths = std::max(depths, piece.depth + 1);
-  }
+  for (const PieceRange& chain : chains_) depths = std::max(depths, chain.count);
   std::size_t all_bytes = 0;
   for (std::size_t depth = 0; depth < depths; ++depth)
     all_bytes += deal_pieces_at(depth, exchange, directory);
   if (!choice_.half_done.attempts.empty()) deal_receipts(exchange, directory);
   // The batches grew on the heap, and what that kept of them would come on top of every commit.
   if (all_bytes >= batch_bytes) os::trim_heap();
+  check_contents(exchange);
+}
+
+void Dealer::check_contents(Exchange& exchange) {
+  std::vector<const Piece*> lasts;
+  std::vector<Fingerprint> sums;
+  for (const PieceRange& chain : chains_) {
+    if (chain.count == 0) continue;
+    const Piece& last = choice_.manifest.pieces[chain.end() - 1];
+    if (last.contents.entries == 0) continue;
+    lasts.push_back(&last);
+    sums.push_back(fingerprint_of(*parts_[last.container]));
+    if (parts_[last.container]->is_digest_exact) digests_[last.container] = sums.back().digest;
+  }
+  if (sums.empty()) return;
+  exchange.add_up_words(std::as_writable_bytes(std::span{sums}));
+  for (std::size_t index = 0; index < sums.size(); ++index) {
+    const Fingerprint& saved = lasts[index]->contents;
+    if (saved.matches(sums[index])) continue;
+    throw Error(broken_invariant("a restore gives what was committed", "container ",
+                                 lasts[index]->container, " had ", saved.entries,
+                                 " entries with the digest ", saved.digest, ", and now has ",
+                                 sums[index].entries, " with ", sums[index].digest));
+  }
 }
 
 std::size_t Dealer::deal_pieces_at(std::size_t depth, Exchange& exchange,
@@ -104,9 +132,9 @@ std::size_t Dealer::deal_pieces_at(std::size_t depth, Exchange& exchange,
                  });
   const Manifest& manifest = choice_.manifest;
   std::size_t all_bytes = 0;
-  for (std::size_t piece = 0; piece < manifest.pieces.size(); ++piece) {
-    if (manifest.pieces[piece].depth != depth || !is_dealt_[manifest.pieces[piece].container])
-      continue;
+  for (const PieceRange& chain : chains_) {
+    if (depth >= chain.count) continue;
+    const std::size_t piece = chain.first + depth;
     std::size_t sent_at = all_bytes;
     const auto send_if_due = [&](std::size_t plain_bytes) {
       all_bytes += plain_bytes;

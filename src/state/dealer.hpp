@@ -3,6 +3,7 @@
 
 #include <array>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -26,14 +27,17 @@ class Dealer {
 
   /// It passes over the containers that are not dealt.
   Dealer(const Job& job, Store& store, std::span<const detail::KeptPart* const> parts,
-         std::vector<bool> is_dealt, const RestorePlan::Choice& choice,
+         std::vector<bool> is_dealt, Stage stage, const RestorePlan::Choice& choice,
          std::span<const Task> tasks);
 
   /// Empties the containers.
   void make_room(const detail::PartitionMap& owners);
   const FrozenBytes& bytes_of(const Task& task, const std::optional<Directory>& directory);
-  /// The epochs in which entries go to their owners.
+  /// The epochs in which entries go to their owners. Throws Error in all processes if the
+  /// containers are then not what was committed.
   void deal_out(Exchange& exchange, const std::optional<Directory>& directory);
+  /// By container: the digests of this process's parts, as far as deal_out() has taken them.
+  const std::map<std::size_t, std::uint64_t>& digests() const { return digests_; }
   /// Moves the shards that were dealt out of memory to the Store's DealtShards.
   void keep_dealt();
 
@@ -46,6 +50,7 @@ class Dealer {
   /// An epoch. Returns how many plain bytes this process has dealt.
   std::size_t deal_pieces_at(std::size_t depth, Exchange& exchange,
                              const std::optional<Directory>& directory);
+  void check_contents(Exchange& exchange);
   void send_dealt(Exchange& exchange, std::size_t container);
   void deal_receipts(Exchange& exchange, const std::optional<Directory>& directory);
 
@@ -53,6 +58,9 @@ class Dealer {
   Store& store_;
   std::span<const detail::KeptPart* const> parts_;
   std::vector<bool> is_dealt_;
+  /// By container. Empty for one that is not dealt.
+  std::vector<PieceRange> chains_;
+  std::map<std::size_t, std::uint64_t> digests_;
   const RestorePlan::Choice& choice_;
   std::span<const Task> tasks_;
   /// By kind of section, and then by owner.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "relay/updates/key.hpp"
+
 namespace relay::state {
 namespace {
 
@@ -28,6 +30,17 @@ std::vector<SliceRange> ranges_of(std::span<const std::uint64_t> made_by_place) 
 }
 
 }  // namespace
+
+/// The hash of a slice is a difference, so that a range takes no longer than one slice.
+std::uint64_t tally_of(const SliceRange& range) {
+  return detail::hash_key(range.end) - detail::hash_key(range.first);
+}
+
+std::uint64_t HalfDone::tally_of_finished() const {
+  std::uint64_t sum = 0;
+  for (const SliceRange& range : finished) sum += tally_of(range);
+  return sum;
+}
 
 std::vector<bool> Attempt::was_lost() const {
   std::vector<bool> by_rank(ranks);

@@ -1,4 +1,8 @@
 // What a commit in the middle of a resumable phase records of that phase.
+//
+// Such a commit also keeps the containers as they were at the phase's start, and a restore gives
+// those. The slices come in only at a call that is like the one that made them. Any other call, or
+// a plain phase, starts again. See journal/2402-the-start-of-a-phase-is-kept.md.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +21,9 @@ struct SliceRange {
 
   bool operator==(const SliceRange&) const = default;
 };
+
+/// A hash of each slice in it, summed up.
+std::uint64_t tally_of(const SliceRange& range);
 
 /// A try at a resumable phase that failed, as formats 1 to 4 have it: see receipts.hpp.
 struct Attempt {
@@ -53,11 +60,23 @@ struct HalfDone {
   /// Only an earlier release makes these, and none has both. The oldest comes first.
   std::vector<Attempt> attempts = {};
 
+  /// A commit of an earlier release lacks it, and so do those that go on with its phase.
+  bool has_start = false;
+  /// Stands for the State's values at the call, and for which containers existed.
+  std::uint64_t setting = 0;
+  /// The sum of tally_of() over the slices that have really been made.
+  std::uint64_t tally = 0;
+
   static auto fields(auto& self) {
-    return std::tie(self.container, self.slices, self.finished, self.attempts);
+    return std::tie(self.container, self.slices, self.finished, self.attempts, self.has_start,
+                    self.setting, self.tally);
   }
 
   bool empty() const { return finished.empty() && attempts.empty(); }
+  /// Then a restore can only give the containers with half of a phase in them.
+  bool lacks_start() const { return !empty() && !has_start; }
+  /// What `tally` must be.
+  std::uint64_t tally_of_finished() const;
   std::uint64_t slices_left() const;
   /// Of the slices that are left, the one that has that many before it.
   std::uint64_t slice_left_at(std::uint64_t index) const;

@@ -38,41 +38,42 @@ Keeper::~Keeper() = default;
 void Keeper::restore() {
   const Time began = Clock::now();
   Restorer restorer{job_, store_, exchange_, *contents_, *disk_, *committer_, times_};
-  job_.show_life_during([&] {
-    restorer.run();
-    committer_->note_restored_contents();
-  });
+  open_parts();
+  job_.show_life_during([&] { restorer.run(); });
   // It has moved about what a commit does, and planned for as long.
   last_cost_ = (Clock::now() - began) / 2;
   forecast_.begin_phase();
-  guard_half_of_phase();
+  close_half_of_phase();
 }
 
-/// A plain phase would add all of itself to that half, and finish() knows nothing of commits.
-void Keeper::guard_half_of_phase() {
+/// A read would show half of the phase, and a plain phase would add all of itself to that. The marks
+/// are in the parts, since those may outlive the State.
+void Keeper::close_half_of_phase() {
   const HalfDone& half = committer_->last()->manifest.half_done;
-  if (half.empty()) return;
-  Updates& updates = contents_->updates();
-  if (!guarded_) guarded_ = std::make_shared<SentByNumber>();
-  for (const auto& [number, part] : updates.kept_parts()) {
-    const std::size_t container = contents_->index_of(*part);
-    // The attempts of an earlier release are only in the container that was named.
-    const bool has_half =
-        half.finished.empty() ? container == half.container : container < contents_->parts().size();
-    if (has_half) guarded_->try_emplace(number, part->updates_sent());
+  if (!half.lacks_start()) return;
+  for (const std::size_t container : contents_->containers()) {
+    const detail::KeptPart& part = *contents_->parts()[container];
+    // The attempts of formats 1 to 4 are only in the container that was named.
+    if (!part.sent_when_closed && (!half.finished.empty() || container == half.container))
+      part.sent_when_closed = part.updates_sent();
   }
-  updates.each_turn_ = [&updates, weak = std::weak_ptr{guarded_}] {
-    const std::shared_ptr<SentByNumber> guarded = weak.lock();
-    if (!guarded || updates.has_given_up_) return;
+  Updates& updates = contents_->updates();
+  updates.each_turn_ = [&updates] {
     for (const auto& [number, part] : updates.kept_parts()) {
-      const auto before = guarded->find(number);
-      if (before == guarded->end() || before->second == part->updates_sent()) continue;
-      return updates.give_up(Reason::misuse,
-                             concat("found that a container got other updates since the last "
-                                    "commit, which has half of a phase: ",
-                                    Resumer::must_resume_alike));
+      if (updates.has_given_up_) return;
+      if (!part->sent_when_closed || part->sent_when_closed == part->updates_sent()) continue;
+      updates.give_up(Reason::misuse,
+                      concat("found that a container got other updates since the last commit, "
+                             "which has half of a phase: ",
+                             Resumer::must_resume_alike));
     }
   };
+}
+
+void Keeper::open_parts() {
+  Updates& updates = contents_->updates();
+  for (const auto& [number, part] : updates.kept_parts()) part->sent_when_closed.reset();
+  updates.each_turn_ = nullptr;
 }
 
 void Keeper::keep_new_containers() {
@@ -80,12 +81,12 @@ void Keeper::keep_new_containers() {
     for (const std::size_t container : contents_->add_new(exchange_))
       committer_->note_added(container);
   });
-  guard_half_of_phase();
+  close_half_of_phase();
 }
 
 void Keeper::commit() {
   contents_->require_unchanged();
-  if (!committer_->last()->manifest.half_done.empty())
+  if (committer_->last()->manifest.half_done.lacks_start())
     throw MisuseError(Resumer::must_resume_alike);
   forecast_.end_phase();
   commit_phase();
@@ -113,7 +114,7 @@ void Keeper::run_feed(const detail::Feed& feed) {
 }
 
 void Keeper::resume(const detail::Feed& feed) {
-  guarded_.reset();
+  open_parts();
   Resumer resumer{job_,        *store_,   exchange_,        *contents_,
                   *committer_, forecast_, is_notice_stale_, feed};
   try {
@@ -147,3 +148,10 @@ std::uint64_t Keeper::phases() const {
 }
 
 }  // namespace relay::state
+
+void relay::detail::reject_use_of_closed_part() {
+  throw MisuseError(
+      "this container holds half of a phase, from a commit of an earlier release. Call "
+      "run_resumable() for that phase before you read it. Keep what the slices need of it as a "
+      "value of the State, or let the earlier release finish the phase");
+}

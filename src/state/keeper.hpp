@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 
 #include "relay/state/detail/feed.hpp"
@@ -45,8 +44,9 @@ class Keeper {
   class Restorer;
   class Snapshotter;
 
-  /// While the containers have half of a phase, any update outside run_resumable() is misuse.
-  void guard_half_of_phase();
+  /// If the containers have half of a phase, it is misuse to use them outside run_resumable().
+  void close_half_of_phase();
+  void open_parts();
   void commit_phase();
   void follow_commit();
   void resume(const detail::Feed& feed);
@@ -63,10 +63,6 @@ class Keeper {
   Duration last_cost_{};
   /// The slices have stopped for a notice that still stands, and no hand-over has followed.
   bool is_notice_stale_ = false;
-  /// By the number of a guarded container: how many updates this process had sent it.
-  using SentByNumber = std::map<std::size_t, std::uint64_t>;
-  /// The Updates' hook holds it only weakly, since they may outlive this.
-  std::shared_ptr<SentByNumber> guarded_;
 };
 
 }  // namespace relay::state

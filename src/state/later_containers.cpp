@@ -38,9 +38,12 @@ const detail::KeptPart& LaterContainers::stand_in() {
   return *part;
 }
 
-std::vector<LaterContainer> LaterContainers::records() const {
-  std::vector<LaterContainer> records(slots_.size());
-  std::ranges::transform(slots_, records.begin(), &Slot::record);
+std::vector<LaterContainer> LaterContainers::records(bool keeps_start) const {
+  std::vector<LaterContainer> records;
+  for (const Slot& slot : slots_) {
+    LaterContainer& record = records.emplace_back(slot.record);
+    if (!keeps_start) record.is_restored = !record.is_destroyed;
+  }
   return records;
 }
 
@@ -48,15 +51,17 @@ void LaterContainers::append_parts(std::vector<const detail::KeptPart*>& parts) 
   for (const Slot& slot : slots_) parts.push_back(slot.part != nullptr ? slot.part : &stand_in());
 }
 
-void LaterContainers::take_up(const RestorePlan::Choice& choice) {
-  const std::vector<LaterContainer>& saved = choice.manifest.later;
-  if (saved.empty()) return;
+void LaterContainers::take_up(const std::vector<LaterContainer>& saved) {
   // A State restores a second time if a replay has failed.
   slots_.resize(made_);
-  for (std::size_t index = made_; index < saved.size(); ++index)
-    slots_.push_back({.record = saved[index], .awaits_filling = !saved[index].is_destroyed});
-  choice_ = {.source = Source::memory, .manifest = choice.manifest, .entries = choice.entries};
-  waiting_.clear();
+  for (std::size_t index = made_; index < saved.size(); ++index) {
+    slots_.push_back({.record = saved[index], .awaits_filling = saved[index].is_restored});
+    slots_.back().record.is_destroyed = !saved[index].is_restored;
+  }
+}
+
+bool LaterContainers::is_new_in_phase(std::size_t container) const {
+  return container >= first_place_ && !slots_[container - first_place_].record.is_restored;
 }
 
 bool LaterContainers::is_unmade(std::size_t container) const {
@@ -86,49 +91,22 @@ std::size_t LaterContainers::add(std::size_t number, const detail::KeptPart& par
   require_same(slot.record, record);
   slot = {record, &part, number, slot.awaits_filling,
           !slot.awaits_filling && part.plain_bytes() > 0};
+  slot.record.is_restored = slot.awaits_filling;
   return first_place_ + made_++;
 }
 
-void LaterContainers::fill(Exchange& exchange, Store& store, Parts parts,
-                           const detail::PartitionMap& owners) {
-  std::vector<bool> is_dealt(parts.size());
+std::vector<bool> LaterContainers::take_unfilled() {
+  std::vector<bool> is_unfilled(first_place_ + slots_.size());
   for (std::size_t index = 0; index < made_; ++index)
-    is_dealt[first_place_ + index] = std::exchange(slots_[index].awaits_filling, false);
-  Dealer dealer{exchange.job(), store, parts, is_dealt, choice_, waiting_};
-  dealer.make_room(owners);
-  dealer.deal_out(exchange, std::nullopt);
-  std::erase_if(waiting_, [this](const Dealer::Task& task) {
-    return !is_unmade(choice_.manifest.container_of(task.shard));
-  });
+    is_unfilled[first_place_ + index] = std::exchange(slots_[index].awaits_filling, false);
+  return is_unfilled;
 }
 
-/// All shards of one origin go to one process, so that each chain has its own keys, as ever.
-std::map<std::size_t, std::vector<CarriedPiece>> LaterContainers::carry(Exchange& exchange) const {
-  const Manifest& manifest = choice_.manifest;
-  std::map<std::size_t, std::vector<CarriedPiece>> chains;
-  for (const Piece& piece : manifest.pieces) {
-    if (is_unmade(piece.container))
-      chains[piece.container].push_back({piece.plain_bytes, std::vector<Bytes>(shards_per_part)});
+void LaterContainers::note_commit(bool keeps_start) {
+  for (Slot& slot : slots_) {
+    slot.has_uncommitted_start = false;
+    if (!keeps_start) slot.record.is_restored = !slot.record.is_destroyed;
   }
-  if (chains.empty()) return chains;
-
-  std::vector<Message> messages;
-  for (const Dealer::Task& task : waiting_) {
-    const std::int64_t origin = manifest.origin_of(task.shard);
-    const auto carrier = static_cast<Rank>(origin * exchange.job().size() / manifest.ranks);
-    messages.push_back({carrier, task.shard, task.bytes->view()});
-  }
-  exchange.begin(Exchange::large_cell_bytes, [&](Rank /*from*/, ShardId id, const Bytes& shard) {
-    const Piece& piece = manifest.pieces[manifest.piece_of(id)];
-    chains.at(piece.container).at(piece.depth).shards[id % shards_per_part] += shard;
-  });
-  exchange.send_sparse(messages);
-  exchange.finish();
-  return chains;
-}
-
-void LaterContainers::note_commit() {
-  for (Slot& slot : slots_) slot.has_uncommitted_start = false;
 }
 
 bool LaterContainers::can_be_restored() const {

@@ -17,6 +17,8 @@ using detail::put_all;
 using detail::Reader;
 
 constexpr std::string_view format_words = "Relay commit, format ";
+/// In a piece's container. A release that would mistake the piece thus refuses it.
+constexpr std::uint64_t mark_of_slices = std::uint64_t{1} << 63;
 
 Bytes first_line(int format) {
   return Bytes{concat(format_words, format, "\n")};
@@ -57,6 +59,8 @@ void take_pieces(Reader& reader, WrittenCommit& commit) {
   for (auto left = reader.take<std::uint64_t>(); left > 0; --left) {
     Piece& piece = commit.manifest.pieces.emplace_back();
     take_all(reader, piece.container, piece.depth, piece.serial, piece.plain_bytes);
+    piece.is_of_slices = (piece.container & mark_of_slices) != 0 ? 1 : 0;
+    piece.container &= ~mark_of_slices;
   }
   take_all(reader, commit.extents);
 }
@@ -66,7 +70,17 @@ void take_later_containers(Reader& reader, Manifest& manifest) {
     LaterContainer& later = manifest.later.emplace_back();
     take_all(reader, later.description, later.operation, later.given_name, later.label);
     later.is_destroyed = reader.take<std::uint8_t>() != 0;
+    later.is_restored = !later.is_destroyed;
   }
+}
+
+void take_start_and_checks(Reader& reader, Manifest& manifest) {
+  HalfDone& half_done = manifest.half_done;
+  half_done.has_start = reader.take<std::uint8_t>() != 0;
+  take_all(reader, half_done.setting, half_done.tally);
+  for (LaterContainer& later : manifest.later) later.is_restored = reader.take<std::uint8_t>() != 0;
+  for (Piece& piece : manifest.pieces)
+    take_all(reader, piece.contents.entries, piece.contents.digest);
 }
 
 WrittenCommit take_commit(Reader reader, int format) {
@@ -90,6 +104,8 @@ WrittenCommit take_commit(Reader reader, int format) {
   if (format >= 4 && !reader.empty()) take_all(reader, commit.name);
   if (format >= 5 && !reader.empty()) take_all(reader, commit.container_names);
   if (format >= 5 && !reader.empty()) take_later_containers(reader, manifest);
+  half_done.tally = half_done.tally_of_finished();
+  if (format >= 5 && !reader.empty()) take_start_and_checks(reader, manifest);
   return commit;
 }
 
@@ -105,7 +121,10 @@ bool has_sound_chains(const Manifest& manifest) {
     const bool goes_on = before != nullptr && piece.container == before->container;
     if (before != nullptr && piece.container < before->container) return false;
     if (piece.container >= manifest.containers) return false;
-    if (piece.depth != (goes_on ? before->depth + 1 : 0)) return false;
+    if (piece.is_of_slices != 0 && !manifest.half_done.has_start) return false;
+    if (goes_on && piece.is_of_slices < before->is_of_slices) return false;
+    const bool starts_anew = goes_on && piece.is_of_slices > before->is_of_slices && piece.depth == 0;
+    if (!starts_anew && piece.depth != (goes_on ? before->depth + 1 : 0)) return false;
     before = &piece;
   }
   return true;
@@ -141,8 +160,10 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
   }
   put_all(body, half_done.container, half_done.slices, half_done.finished);
   put_all(body, commit.writer, std::uint64_t{manifest.pieces.size()});
-  for (const Piece& piece : manifest.pieces)
-    put_all(body, piece.container, piece.depth, piece.serial, piece.plain_bytes);
+  for (const Piece& piece : manifest.pieces) {
+    put_all(body, piece.container | (piece.is_of_slices != 0 ? mark_of_slices : 0), piece.depth,
+            piece.serial, piece.plain_bytes);
+  }
   put_all(body, commit.extents, commit.descriptions, manifest.names, manifest.operations,
           manifest.value_names, commit.name, commit.container_names);
   put_all(body, std::uint64_t{manifest.later.size()});
@@ -150,6 +171,10 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
     put_all(body, later.description, later.operation, later.given_name, later.label,
             later.is_destroyed);
   }
+  put_all(body, half_done.has_start, half_done.setting, half_done.tally);
+  for (const LaterContainer& later : manifest.later) put_all(body, later.is_restored);
+  for (const Piece& piece : manifest.pieces)
+    put_all(body, piece.contents.entries, piece.contents.digest);
   return first_line(current_format) + detail::encode(checksum_of(body)) + body;
 }
 

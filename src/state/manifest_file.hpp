@@ -9,7 +9,8 @@
 //             then the names of the values, and then that of the Checkpoints.
 //   Format 5  A half-done phase has its finished slices, and attempts only if it had them before.
 //             The names of the containers may follow, and then the containers that were made
-//             after a restore. A release that does not know of those refuses their number.
+//             after a restore. A release that does not know of those refuses their number. Then may
+//             follow what a half-done phase has of its start, and each piece's Fingerprint.
 //
 // Only format 5 is written. tests/state/formats/ has a directory of each, which must always open.
 #pragma once

@@ -6,7 +6,7 @@ namespace relay::state {
 
 std::span<const Extent> OwnFiles::extents_of(const Piece& piece) const {
   const auto found = std::ranges::find_if(pieces_, [&](const Piece& written) {
-    return written.serial == piece.serial && written.container == piece.container;
+    return written.serial == piece.serial && written.first_place == piece.first_place;
   });
   if (found == pieces_.end()) return {};
   return std::span{extents_}.subspan((found - pieces_.begin()) * shards_per_part, shards_per_part);

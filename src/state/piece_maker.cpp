@@ -5,21 +5,10 @@
 #include <numeric>
 #include <utility>
 
+#include "os/broken_invariant.hpp"
+
 namespace relay::state {
 namespace {
-
-/// Some of the manifest's pieces, which follow each other.
-struct PieceRange {
-  std::size_t first = 0;
-  std::size_t count = 0;
-};
-
-PieceRange chain_of(const Manifest& manifest, std::size_t container) {
-  const std::vector<Piece>& pieces = manifest.pieces;
-  const auto first = std::ranges::lower_bound(pieces, container, {}, &Piece::container);
-  const auto end = std::ranges::upper_bound(pieces, container, {}, &Piece::container);
-  return {static_cast<std::size_t>(first - pieces.begin()), static_cast<std::size_t>(end - first)};
-}
 
 std::vector<std::string_view> own_shards(const HeldCommit& commit, const PieceRange& pieces) {
   std::vector<std::string_view> shards;
@@ -67,18 +56,62 @@ void share_pieces(HeldCommit& commit, const HeldCommit& last,
   }
 }
 
-void add_carried(HeldCommit& commit, std::size_t container, std::vector<CarriedPiece> chain,
-                 std::vector<NewPiece>& added) {
-  std::vector<Piece>& pieces = commit.manifest.pieces;
-  for (std::size_t depth = 0; depth < chain.size(); ++depth) {
-    std::uint64_t& own_bytes = commit.plain_bytes.emplace_back();
-    for (const Bytes& shard : chain[depth].shards) own_bytes += shard.size();
-    added.push_back({pieces.size(), chain.front().plain_bytes, std::move(chain[depth].shards)});
-    pieces.push_back({container, depth, commit.manifest.serial, chain[depth].plain_bytes});
-  }
+}  // namespace
+
+Fingerprint fingerprint_of(const detail::KeptPart& part) {
+  return {part.entries(), part.is_digest_exact ? part.digest() : 0};
 }
 
-}  // namespace
+/// The list of a commit's pieces, while it is drawn up container by container.
+class PieceMaker::Draft {
+ public:
+  Draft(HeldCommit& commit, const HeldCommit* last) : commit_(commit), last_(last) {}
+
+  /// Null unless it has any of that container.
+  const Piece* last_of(std::size_t container) const {
+    const std::vector<Piece>& pieces = commit_.manifest.pieces;
+    return !pieces.empty() && pieces.back().container == container ? &pieces.back() : nullptr;
+  }
+
+  /// Of the last commit's pieces. Those of slices stay so only if the phase goes on.
+  void share(const PieceRange& range, bool goes_on) {
+    for (std::size_t old = range.first; old < range.end(); ++old) {
+      if (!new_by_old_.emplace(old, commit_.manifest.pieces.size()).second) continue;
+      Piece& shared = commit_.manifest.pieces.emplace_back(last_->manifest.pieces[old]);
+      if (!goes_on) shared.is_of_slices = 0;
+      commit_.plain_bytes.push_back(last_->plain_bytes[old]);
+    }
+  }
+
+  void add(Piece piece, std::uint64_t own_plain_bytes, std::uint64_t plain_bytes_of_container,
+           std::vector<Bytes> shards) {
+    piece.serial = commit_.manifest.serial;
+    piece.first_place = commit_.manifest.pieces.size();
+    added_.push_back({piece.first_place, plain_bytes_of_container, std::move(shards)});
+    commit_.manifest.pieces.push_back(piece);
+    commit_.plain_bytes.push_back(own_plain_bytes);
+  }
+
+  void carry(std::vector<CarriedPiece> chain) {
+    for (auto& [piece, shards] : chain) {
+      std::uint64_t own_bytes = 0;
+      for (const Bytes& shard : shards) own_bytes += shard.size();
+      add(piece, own_bytes, std::max(chain.front().piece.plain_bytes, piece.plain_bytes),
+          std::move(shards));
+    }
+  }
+
+  std::vector<NewPiece> finish() && {
+    if (last_ != nullptr) share_pieces(commit_, *last_, new_by_old_);
+    return std::move(added_);
+  }
+
+ private:
+  HeldCommit& commit_;
+  const HeldCommit* last_;
+  std::map<std::size_t, std::size_t> new_by_old_;
+  std::vector<NewPiece> added_;
+};
 
 /// In one container of this process.
 struct PieceMaker::Findings {
@@ -97,11 +130,14 @@ detail::Chain PieceMaker::chain_for(const detail::KeptPart& part, std::size_t co
 
 PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size_t container,
                                          const HeldCommit* last) {
-  Findings found{.own = {.plain_bytes = part.plain_bytes()}};
+  const Handling& handling = handlings_[container];
+  if (!handling.saves_part) return {};
+  Findings found{.own = {.plain_bytes = part.plain_bytes(), .contents = fingerprint_of(part)}};
   if (last == nullptr || notes_[container].is_chain_disowned) return found;
-  const PieceRange all = chain_of(last->manifest, container);
+  const PieceRange all = chain_of(last->manifest.pieces, container, Stage::with_slices);
+  const auto pieces = std::span{last->manifest.pieces}.subspan(all.first, all.count);
   found.kept = {all.first,
-                pieces_to_keep(std::span{last->manifest.pieces}.subspan(all.first, all.count))};
+                handling.keeps_start ? pieces_to_keep_for_slices(pieces) : pieces_to_keep(pieces)};
   if (found.kept.count == 0) return found;
 
   Survey& own = found.own;
@@ -148,38 +184,46 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
   exchange.add_up_words(std::as_writable_bytes(std::span{surveys}));
   rider = surveys.back().processes;
 
-  std::vector<Piece>& pieces = commit.manifest.pieces;
-  std::vector<NewPiece> added;
-  std::map<std::size_t, std::size_t> new_by_old;
+  Draft draft{commit, last};
   for (std::size_t container = 0; container < parts.size(); ++container) {
-    auto& [kept, own, changes] = by_container[container];
-    const Survey& job = surveys[container];
-    const Addition addition = choose_addition(job, kept.count);
-    if (addition == Addition::whole || addition == Addition::emptiness) {
-      kept.count = 0;
-      notes_[container] = {};
-    }
-    notes_[container].updates_sent = parts[container]->updates_sent();
-    for (std::size_t old = kept.first; old < kept.first + kept.count; ++old) {
-      new_by_old[old] = pieces.size();
-      pieces.push_back(last->manifest.pieces[old]);
-      commit.plain_bytes.push_back(last->plain_bytes[old]);
-    }
-    if (auto carried = carried_.extract(container)) {
-      add_carried(commit, container, std::move(carried.mapped()), added);
+    Handling& handling = handlings_[container];
+    if (!handling.carried.empty()) {
+      draft.carry(std::move(handling.carried));
       disown_chain(container);
+    } else if (handling.keeps_start && last != nullptr) {
+      draft.share(chain_of(last->manifest.pieces, container, Stage::start_of_phase), true);
     }
-    if (addition == Addition::nothing || addition == Addition::emptiness) continue;
-
-    const bool is_whole = addition == Addition::whole;
-    const auto size = is_whole ? &Survey::plain_bytes : &Survey::changed_plain_bytes;
-    if (is_whole) changes.clear();
-    added.push_back({pieces.size(), job.plain_bytes, std::move(changes)});
-    pieces.push_back({container, kept.count, commit.manifest.serial, job.*size});
-    commit.plain_bytes.push_back(own.*size);
+    if (!handling.saves_part) continue;
+    add_part(draft, container, std::move(by_container[container]), surveys[container]);
+    notes_[container].updates_sent = parts[container]->updates_sent();
   }
-  if (last != nullptr) share_pieces(commit, *last, new_by_old);
-  return added;
+  handlings_.clear();
+  return std::move(draft).finish();
+}
+
+void PieceMaker::add_part(Draft& draft, std::size_t container, Findings found, const Survey& job) {
+  const bool keeps_start = handlings_[container].keeps_start;
+  Addition addition = choose_addition(job, found.kept.count);
+  // Or the pieces of the start would stand for it.
+  if (addition == Addition::emptiness && draft.last_of(container) != nullptr)
+    addition = Addition::whole;
+  if (addition == Addition::whole || addition == Addition::emptiness) {
+    found = {.own = found.own};
+    notes_[container] = {};
+  }
+  draft.share(found.kept, keeps_start);
+  if (addition == Addition::nothing && !draft.last_of(container)->contents.matches(job.contents)) {
+    throw Error(broken_invariant("a commit saves all that has changed", "container ", container,
+                                 " is not what the last commit has, but no change was found"));
+  }
+  if (addition == Addition::nothing || addition == Addition::emptiness) return;
+  const auto size = addition == Addition::whole ? &Survey::plain_bytes : &Survey::changed_plain_bytes;
+  draft.add({.container = container,
+             .depth = found.kept.count,
+             .plain_bytes = job.*size,
+             .contents = job.contents,
+             .is_of_slices = keeps_start ? 1U : 0U},
+            found.own.*size, job.plain_bytes, std::move(found.changes));
 }
 
 void PieceMaker::disown_chain(std::size_t container) {
@@ -197,7 +241,7 @@ void PieceMaker::seal(Parts parts) {
 
 bool PieceMaker::is_as_in(const HeldCommit& last, std::size_t container,
                           const detail::KeptPart& part) {
-  const PieceRange all = chain_of(last.manifest, container);
+  const PieceRange all = chain_of(last.manifest.pieces, container, Stage::with_slices);
   if (all.count == 0) return part.plain_bytes() == 0;
   const std::vector<std::string_view> shards = own_shards(last, all);
   std::vector<Bytes> changes(1);

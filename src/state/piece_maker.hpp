@@ -26,12 +26,22 @@ struct NewPiece {
   std::vector<Bytes> changes;
 };
 
-/// One that no container in this job holds: see later_containers.hpp.
+/// One of an earlier job or generation, cut for this one: see restored_shards.hpp.
 struct CarriedPiece {
-  /// In the whole job.
-  std::uint64_t plain_bytes = 0;
+  Piece piece;
   std::vector<Bytes> shards;
 };
+
+/// How a commit is to treat a container.
+struct Handling {
+  /// The commit has these first.
+  std::vector<CarriedPiece> carried = {};
+  /// Unless any are carried, it has those of the phase's start. What it adds is of slices.
+  bool keeps_start = false;
+  bool saves_part = true;
+};
+
+Fingerprint fingerprint_of(const detail::KeptPart& part);
 
 class PieceMaker {
  public:
@@ -40,14 +50,15 @@ class PieceMaker {
   /// that this has made last. The same epoch turns `rider` into its sum over the job.
   std::vector<NewPiece> agree(Exchange& exchange, HeldCommit& commit, Parts parts,
                               const HeldCommit* last, std::uint64_t& rider);
-  /// By container, whose part must be empty: the chain that the next commit has for it.
-  void carry(std::map<std::size_t, std::vector<CarriedPiece>> chains) {
-    carried_ = std::move(chains);
-  }
+  /// By container, for the next agree(). Any other is just saved.
+  void handle(std::map<std::size_t, Handling> handlings) { handlings_ = std::move(handlings); }
   /// All processes know that all parts are empty, so the next agree() takes no epoch.
   void expect_no_entries() { is_known_to_be_empty_ = true; }
   /// The last commit's chain was not cut from that container's parts.
   void disown_chain(std::size_t container);
+  bool is_chain_disowned(std::size_t container) const {
+    return container < notes_.size() && notes_[container].is_chain_disowned;
+  }
   /// Call it when all of that commit has been packed.
   void seal(Parts parts);
 
@@ -56,6 +67,7 @@ class PieceMaker {
 
  private:
   struct Findings;
+  class Draft;
 
   /// What is known of a part beside its chain.
   struct Notes {
@@ -70,12 +82,13 @@ class PieceMaker {
   };
 
   Findings look_at(const detail::KeptPart& part, std::size_t container, const HeldCommit* last);
+  void add_part(Draft& draft, std::size_t container, Findings found, const Survey& job);
   detail::Chain chain_for(const detail::KeptPart& part, std::size_t container,
                           std::span<const std::string_view> shards);
 
   /// By container.
   std::vector<Notes> notes_;
-  std::map<std::size_t, std::vector<CarriedPiece>> carried_;
+  std::map<std::size_t, Handling> handlings_;
   bool is_known_to_be_empty_ = false;
 };
 

@@ -339,20 +339,20 @@ bool Keeper::Restorer::restore_once(bool may_hold_blocks) {
   std::vector<bool> is_dealt;
   for (const detail::KeptPart* const part : contents_.parts())
     is_dealt.push_back(part != &LaterContainers::stand_in());
-  Dealer dealer{job_, store_, contents_.parts(), std::move(is_dealt), choice, tasks};
+  Dealer dealer{job_,   store_, contents_.parts(), std::move(is_dealt), Stage::start_of_phase,
+                choice, tasks};
+  std::vector<Dealer::Task> set_aside;
   if (choice.has_shards()) {
     follow_owners(choice);
     dealer.make_room(*updates_.partition_map());
     if (choice.uses_memory()) repair(exchange_, store_, choice.manifest, orders);
     times_.note("repairing");
-    for (const Dealer::Task& task : tasks) {
-      if (contents_.later().is_unmade(choice.manifest.container_of(task.shard)))
-        contents_.later().set_aside(
-            {.shard = task.shard, .bytes = dealer.bytes_of(task, directory_)});
-    }
     dealer.deal_out(exchange_, directory_);
+    for (const Dealer::Task& task : tasks)
+      set_aside.push_back({.shard = task.shard, .bytes = dealer.bytes_of(task, directory_)});
     times_.note("dealing");
   }
+  contents_.restored().take(choice, std::move(set_aside));
   // A job that was killed may have left two commits, and there may be no room for a third.
   if (directory_ && job_.rank() == 0) directory_->remove_older(disk_.claim());
 
@@ -362,6 +362,7 @@ bool Keeper::Restorer::restore_once(bool may_hold_blocks) {
   } else {
     commit_anew(choice, dealer);
   }
+  committer_.note_restored_contents(dealer.digests());
   times_.note("saving");
   return choice.must_weigh_again;
 }
@@ -390,8 +391,9 @@ void Keeper::Restorer::add_sequel(const RestorePlan::Choice& choice) {
 void Keeper::Restorer::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
   if (choice.first_contents && !choice.first_contents->has_entries) committer_.expect_no_entries();
   // What has been dealt out is not freed before the disk has had its turn.
-  HeldCommit& commit =
-      committer_.save_anew(committer_.start(choice.manifest.phases, choice.half_done));
+  HeldCommit started = committer_.start(choice.manifest.phases, choice.half_done);
+  if (choice.has_shards()) std::ranges::copy(choice.manifest.later, started.manifest.later.begin());
+  HeldCommit& commit = committer_.save_anew(std::move(started));
   if (directory_ && !choice.uses_disk() && commit.manifest.is_worth_writing()) {
     if (choice.is_written || commit.manifest.is_untouched()) {
       disk_.try_to_replace(commit);

@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "os/broken_invariant.hpp"
 #include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/old_attempts.hpp"
@@ -42,8 +43,13 @@ Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& c
       forecast_(forecast),
       is_notice_stale_(is_notice_stale),
       feed_(feed),
-      snapshots_(job, store, exchange, contents, committer, feed),
-      makers_(contents.makers().begin(), contents.makers().end()) {}
+      snapshots_(job, store, exchange, contents, committer, feed_),
+      makers_(contents.makers().begin(), contents.makers().end()) {
+  feed_.make_slice = [this, &feed](std::uint64_t slice, std::span<const detail::Skips> attempts) {
+    feed.make_slice(slice, attempts);
+    tally_ += tally_of({slice, slice + 1});
+  };
+}
 
 Keeper::Resumer::~Resumer() {
   job_access_.progress().end_slices();
@@ -96,17 +102,29 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
 }
 
 Standing Keeper::Resumer::begin(Duration likely_cost) {
-  take_up_phase();
+  take_up_call();
   StopReport first{.likely_cost = likely_cost,
-                   .snapshot = snapshots_.offer(half_done_),
                    .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay ||
                                         store_.phase_of_dear_replay == committer_.phases() ||
                                         !contents_.later().can_be_restored()};
+  if (const StopMark* const mark = snapshots_.offer(half_done_)) {
+    first.snapshot = mark->id;
+    first.setting_of_snapshot = mark->half_done.setting;
+  }
+  if (store_.phase_of_last_call == committer_.phases())
+    first.changed_before_last_time = store_.changed_before_last_call;
   job_.show_life_during([&] {
-    first.forbids_commits = find_earlier_changes();
+    first.changed_before = find_earlier_changes();
+    first.setting = digest_of_setting();
     unkept_at_start_ = digest_of_unkept();
   });
-  return compare_notes(first);
+  first.forbids_commits = first.changed_before != 0;
+  Standing standing = compare_notes(first);
+  store_.phase_of_last_call = committer_.phases();
+  store_.changed_before_last_call = standing.changed_before;
+  half_done_.setting = standing.setting;
+  take_up_slices(standing);
+  return standing;
 }
 
 /// A notice is heeded once. One that outlasts that may never be followed by a hand-over.
@@ -125,28 +143,49 @@ void Keeper::Resumer::replay_if_possible(const Standing& standing, CommitPace& p
   pace.go_on_from(mark.pace, time);
 }
 
-void Keeper::Resumer::take_up_phase() {
+void Keeper::Resumer::take_up_call() {
   half_done_.slices = feed_.slices;
   if (feed_.part != nullptr) half_done_.container = contents_.index_of(*feed_.part);
   if (half_done_.container == contents_.parts().size()) {
     throw MisuseError("run_resumable: the container is scratch, or belongs to another Updates");
   }
   const HalfDone& committed = committer_.last()->manifest.half_done;
-  if (committed.empty()) return;
+  half_done_.has_start = !committed.lacks_start();
+  if (half_done_.has_start) return;
   if (committed.container != half_done_.container || committed.slices != half_done_.slices)
     throw MisuseError(must_resume_alike);
   half_done_ = committed;
+  if (job_.rank() == 0) tally_ = committed.tally;
+}
+
+void Keeper::Resumer::take_up_slices(const Standing& standing) {
+  const HalfDone& committed = committer_.last()->manifest.half_done;
+  if (committed.empty() || !committed.has_start) return;
+  const char* difference = nullptr;
+  if (standing.changed_before != 0) difference = "a container has changed before the call";
+  if (committed.setting != half_done_.setting)
+    difference = "the State has other values or containers at the call";
+  if (committed.container != half_done_.container || committed.slices != half_done_.slices)
+    difference = "the call has another container or number of slices";
+  if (difference != nullptr) {
+    if (job_.rank() != 0) return;
+    return os::log(os::LogLevel::warn, "run_resumable starts phase ", committer_.phases(),
+                   " again, without its committed slices, since ", difference);
+  }
+  job_.show_life_during([this] { contents_.take_in_slices(exchange_); });
+  half_done_ = committed;
+  if (job_.rank() == 0) tally_ = committed.tally;
 }
 
 /// A commit of slices would keep such a change, and a program that resumes would make it again.
-bool Keeper::Resumer::find_earlier_changes() {
-  bool has_any = false;
+std::uint64_t Keeper::Resumer::find_earlier_changes() {
+  std::uint64_t changed = 0;
   for (const std::size_t container : contents_.containers()) {
     const detail::KeptPart& part = *contents_.parts()[container];
     const bool is_same = part.updates_sent() == committer_.sent_at_last_commit(container) &&
-                         committer_.is_as_committed(container);
+                         (part.is_changed_only_by_updates || committer_.is_as_committed(container));
     if (is_same) continue;
-    has_any = true;
+    changed |= std::uint64_t{1} << container % 64;
     const bool is_named = &part == feed_.part;
     const bool is_fed = is_named || feed_.part == nullptr;
     if (!(is_fed && feed_.refuses_changes) && half_done_.finished.empty()) continue;
@@ -156,15 +195,23 @@ bool Keeper::Resumer::find_earlier_changes() {
                "which a loss would count twice. Make that change before the first restore, or "
                "commit it in a phase of its own"));
   }
-  return has_any;
+  return changed;
+}
+
+std::uint64_t Keeper::Resumer::digest_of_values() const {
+  Bytes values;
+  contents_.values().save(values);
+  return checksum_of(values);
+}
+
+std::uint64_t Keeper::Resumer::digest_of_setting() const {
+  return digest_of_values() + detail::hash_key(checksum_of(encode(contents_.containers())));
 }
 
 /// A commit of slices has none of this, nor what the phase does to the values. So a slice that
 /// changes any must be made again after a loss.
 std::uint64_t Keeper::Resumer::digest_of_unkept() const {
-  Bytes values;
-  contents_.values().save(values);
-  return checksum_of(values) + contents_.updates().digest_of_unkept();
+  return digest_of_values() + contents_.updates().digest_of_unkept();
 }
 
 std::uint64_t Keeper::Resumer::place() const {
@@ -238,6 +285,7 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   store_.losses.add_work(now - std::exchange(counted_until_, now));
   own.container = half_done_.container;
   own.slices = half_done_.slices;
+  own.tally = tally_;
   own.commit_interval = store_.options.commit_interval;
   own.notice_wait = forecast_.notice_wait();
   own.latency = exchange_.latency();
@@ -251,6 +299,7 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
       }));
 
   half_done_.finished = standing.finished;
+  check_tally(standing.tally);
   job_access_.progress().note_slices(half_done_.slices - half_done_.slices_left(), 0);
   snapshots_.note_stop(standing.digest);
   store_.losses.learn_from(standing.losses);
@@ -273,6 +322,14 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
     return !std::ranges::binary_search(standing.stragglers, rank);
   });
   return standing;
+}
+
+void Keeper::Resumer::check_tally(std::uint64_t tally) {
+  half_done_.tally = tally;
+  if (tally == half_done_.tally_of_finished()) return;
+  throw Error(broken_invariant("each slice is in the state once", "the slices that were made in phase ",
+                               committer_.phases(), " are not the ",
+                               half_done_.slices - half_done_.slices_left(), " that count as finished"));
 }
 
 void Keeper::Resumer::save_if_due(CommitPace& pace, int trial_parts) {

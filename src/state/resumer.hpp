@@ -35,9 +35,13 @@ class Keeper::Resumer {
 
  private:
   Standing begin(Duration likely_cost);
-  void take_up_phase();
-  /// Whether a kept container has changed in this process. Throws MisuseError if it must not have.
-  bool find_earlier_changes();
+  void take_up_call();
+  /// Brings in the slices that are committed, if this call is like the one that made them.
+  void take_up_slices(const Standing& standing);
+  /// As Standing::changed_before, in this process. Throws MisuseError for one that must not have.
+  std::uint64_t find_earlier_changes();
+  std::uint64_t digest_of_values() const;
+  std::uint64_t digest_of_setting() const;
   std::uint64_t digest_of_unkept() const;
   /// The snapshot stays good for a further loss.
   void replay_if_possible(const Standing& standing, CommitPace& pace);
@@ -48,6 +52,7 @@ class Keeper::Resumer {
   /// Adds what can only be seen once the epoch is done.
   void look_back(StopReport& report);
   Standing compare_notes(StopReport own);
+  void check_tally(std::uint64_t tally);
 
   void save_if_due(CommitPace& pace, int trial_parts);
   void commit_by(const std::function<void()>& commit, const CommitPace& pace);
@@ -67,7 +72,10 @@ class Keeper::Resumer {
   CommitForecast& forecast_;
   /// As in the Keeper.
   bool& is_notice_stale_;
-  const detail::Feed& feed_;
+  /// The program's, but it adds each slice that it makes to the tally.
+  detail::Feed feed_;
+  /// This process's share of HalfDone::tally.
+  std::uint64_t tally_ = 0;
   Snapshotter snapshots_;
   /// The ranks in the order in which slices are dealt out.
   std::vector<Rank> makers_;

@@ -124,13 +124,11 @@ void Keeper::Snapshotter::drop() {
   if (HeldCommit* const commit = base()) commit->snapshot.reset();
 }
 
-StopMark::Id Keeper::Snapshotter::offer(const HalfDone& committed) const {
+const StopMark* Keeper::Snapshotter::offer(const HalfDone& call) const {
   const Snapshot* const snapshot = own();
-  if (snapshot == nullptr || snapshot->replays >= most_replays) return {};
+  if (snapshot == nullptr || snapshot->replays >= most_replays) return nullptr;
   const HalfDone& saved = snapshot->mark.half_done;
-  const bool is_same_call =
-      saved.container == committed.container && saved.slices == committed.slices;
-  return is_same_call ? snapshot->mark.id : StopMark::Id{};
+  return saved.container == call.container && saved.slices == call.slices ? &snapshot->mark : nullptr;
 }
 
 Keeper::Snapshotter::Replay Keeper::Snapshotter::replay(const HalfDone& committed, StopMark::Id id,

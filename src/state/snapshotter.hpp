@@ -32,8 +32,8 @@ class Keeper::Snapshotter {
   void take(const StopMark& mark) noexcept;
   void drop();
 
-  /// Of this process's snapshot, if that is of such a call. The lowest otherwise.
-  StopMark::Id offer(const HalfDone& committed) const;
+  /// Of this process's snapshot, if that is of such a call.
+  const StopMark* offer(const HalfDone& call) const;
   /// All call it with the highest offer, and a process that has made that. It brings the
   /// containers from the commit to that stop.
   Replay replay(const HalfDone& committed, StopMark::Id id, Rank holder);

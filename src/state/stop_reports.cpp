@@ -53,6 +53,8 @@ void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left
 Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> makers,
                 HalfDone at_last_stop) {
   Standing all{by_rank.front().commit_interval, by_rank.front().notice_wait};
+  all.setting = by_rank.front().setting;
+  std::uint64_t changed_before_last_time = 0;
   for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
     const StopReport& report = by_rank[rank];
     if (report.container != at_last_stop.container || report.slices != at_last_stop.slices) {
@@ -67,10 +69,19 @@ Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> maker
     all.has_notice |= report.has_seen_notice;
     all.age_of_notice = std::max(all.age_of_notice, report.age_of_notice);
     all.has_leavers |= report.is_leaving;
+    all.tally += report.tally;
+    all.changed_before |= report.changed_before;
+    changed_before_last_time |= report.changed_before_last_time;
     if (report.is_far_behind) all.stragglers.push_back(rank);
-    if (report.snapshot <= all.snapshot) continue;
+    if (report.snapshot <= all.snapshot || report.setting_of_snapshot != all.setting) continue;
     all.snapshot = report.snapshot;
     all.holder = rank;
+  }
+  if ((changed_before_last_time & ~all.changed_before) != 0) {
+    throw MisuseError(
+        "run_resumable: before the loss, a container had changed between the last commit and this "
+        "call, and this attempt has not made that change again. What follows a call belongs to the "
+        "next phase. Make it just before that phase's call, or commit it in a phase of its own");
   }
   if (std::ranges::all_of(by_rank, &StopReport::has_digest)) {
     all.digest = 0;

@@ -42,14 +42,21 @@ struct StopReport {
   bool has_digest = false;
   /// Of its kept parts.
   std::uint64_t digest = 0;
+  /// Its share of HalfDone::tally.
+  std::uint64_t tally = 0;
+  /// Only at the start: HalfDone::setting, as it is here and as in its snapshot.
+  std::uint64_t setting = 0;
+  std::uint64_t setting_of_snapshot = 0;
+  /// Only at the start: as in Standing, for this call and for an earlier attempt's.
+  std::uint64_t changed_before = 0;
+  std::uint64_t changed_before_last_time = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.container, self.slices, self.commit_interval, self.notice_wait, self.made,
                     self.bytes, self.making, self.finishing, self.steady_work, self.latency,
                     self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
                     self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
-                    self.age_of_notice, self.is_leaving, self.is_far_behind, self.has_digest,
-                    self.digest);
+                    self.age_of_notice, self.is_leaving, self.is_far_behind, self.has_digest, self.digest, self.tally, self.setting, self.setting_of_snapshot, self.changed_before, self.changed_before_last_time);
   }
 };
 
@@ -79,18 +86,23 @@ struct Standing {
   bool has_leavers = false;
   /// The sum, if all have given theirs.
   std::optional<std::uint64_t> digest = {};
+  std::uint64_t tally = 0;
+  /// That of rank 0. The phase can't be committed if another has other values.
+  std::uint64_t setting = 0;
+  /// A bit for each container that has changed between the last commit and the call, modulo 64.
+  std::uint64_t changed_before = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.commit_interval, self.notice_wait, self.finished, self.stragglers,
                     self.work, self.waiting, self.work_left, self.bytes, self.likely_cost,
                     self.snapshot_cost, self.losses, self.snapshot, self.holder,
                     self.forbids_commits, self.forbids_snapshots, self.has_notice,
-                    self.age_of_notice, self.has_leavers, self.digest);
+                    self.age_of_notice, self.has_leavers, self.digest, self.tally, self.setting, self.changed_before);
   }
 };
 
 /// `makers` are in the order in which the slices were dealt out. Throws MisuseError if the
-/// processes have made different calls.
+/// processes have made different calls, or if this attempt lacks a change that an earlier one had.
 Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> makers,
                 HalfDone at_last_stop);
 

@@ -45,10 +45,13 @@ struct LaterContainer {
   std::string given_name;
   std::uint64_t label = 0;
   bool is_destroyed = false;
+  /// A restore fills it. That is so unless it is destroyed, but for a commit of slices, where it
+  /// says whether the phase's start has it.
+  bool is_restored = false;
 
   static auto fields(auto& self) {
     return std::tie(self.description, self.operation, self.given_name, self.label,
-                    self.is_destroyed);
+                    self.is_destroyed, self.is_restored);
   }
 };
 
@@ -244,6 +247,9 @@ struct Store {
   LossRate losses;
   /// Of the last phase that has ended in commit(), without that.
   std::optional<Duration> last_phase_time;
+  /// Of the last call of run_resumable(): its phase, and as in Standing.
+  std::uint64_t phase_of_last_call = 0;
+  std::uint64_t changed_before_last_call = 0;
   /// A replay of slices has come out otherwise, so snapshots are of no use to this program.
   bool has_failed_replay = false;
   /// One has taken most of the time that its slices had, so they are of none to that phase.

@@ -39,7 +39,11 @@ DisjointSets::DisjointSets(Updates& updates, std::uint64_t size, const UpdateOpt
           updates, [this](Link link, Rank /*from*/) { handle(link); }, options),
       all_(updates.job(), options.conveyor),
       most_asks_(most_open_asks(updates.job(), options)),
-      lap_steps_(std::min(64 + 4 * (size / updates.job().size() / most_asks_), longest_lap)) {}
+      lap_steps_(std::min(64 + 4 * (size / updates.job().size() / most_asks_), longest_lap)) {
+  // A flatten changes no set, so finish() may come between a commit and a resumable phase.
+  drops_.kept_.is_changed_only_by_updates = true;
+  drops_.kept_.updates_sent = [this] { return links_.statistics().pushed; };
+}
 
 void DisjointSets::handle(Link link) {
   switch (link.kind) {

@@ -24,6 +24,9 @@ target_link_libraries(state-long-list PRIVATE chaos_checker)
 add_executable(state-drains drains/main.cpp)
 target_link_libraries(state-drains PRIVATE relay_program)
 
+add_executable(state-halves halves/main.cpp)
+target_link_libraries(state-halves PRIVATE relay_program)
+
 add_executable(state-formats formats/program.cpp)
 target_link_libraries(state-formats PRIVATE relay_program)
 
@@ -42,6 +45,7 @@ add_state_tests(directory NewJobs BadFiles FullDisk)
 add_state_tests(cases Fence Strangers Restores EarlierJobs Bodies DifferingCalls Slices)
 add_state_tests(cases LaterContainers)
 add_state_tests(chain Chains)
+add_state_tests(halves SeesTheStart StartsAgain NeverResumed PlantedErrors)
 add_state_tests(formats EveryFormat)
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   add_executable(state-lambda formats/struct_in_a_lambda.cpp)

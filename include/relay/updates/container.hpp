@@ -126,8 +126,14 @@ class Container {
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
 
   /// This process's part. It changes only inside this process's own calls during a phase.
-  Part& local() { return part_; }
-  const Part& local() const { return part_; }
+  Part& local() {
+    kept_.require_open();
+    return part_;
+  }
+  const Part& local() const {
+    kept_.require_open();
+    return part_;
+  }
 
   /// The conveyor's bound, the overflow cap and the combiner. The contents come on top.
   std::size_t memory_bound_bytes() const {
@@ -179,6 +185,9 @@ class Container {
   }
 
   detail::KeptPart& kept_part() { return kept_; }
+  void reserve_share_of(std::uint64_t keys) requires detail::CanErase<Part> {
+    part_.reserve_share_of(keys);
+  }
 
  private:
   template <detail::Gatherable Source>

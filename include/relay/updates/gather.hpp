@@ -30,7 +30,8 @@ class Gather {
   Gather(Updates& updates, const Container<Part, Operation, Argument>& source,
          const UpdateOptions& options = {})
       : updates_(updates),
-        part_(source.local()),
+        part_(source.part_),
+        kept_(source.kept_),
         replies_(updates, detail::Reach::nowhere,
                  detail::labelled<Reply>(options, {source.chute_.label()}),
                  detail::Puller{[this](Conveyor<Reply>& replied) {
@@ -160,6 +161,7 @@ class Gather {
     static_cast<void>(asked.pull_batch(0));  // Moves on from the last batch.
     const Arrivals<Question> batch = asked.peek_batch();
     if (batch.empty()) return false;
+    kept_.require_open();
     part_.settle();
     const auto reply_with = [&](const Arrival<Question>& arrival, const Value* value) {
       static_cast<void>(asked.pull());
@@ -226,6 +228,7 @@ class Gather {
 
   const Updates& updates_;
   const Part& part_;
+  const detail::KeptPart& kept_;
   Sheet sheet_;
   // In this order, because a handler may send only to what was made before it.
   detail::TypedChute<Reply> replies_;

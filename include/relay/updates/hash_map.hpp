@@ -278,7 +278,7 @@ class HashMap : public Container<HashMapPart<Key, Value>, Operation, Argument> {
 
   /// Makes room for this process's share of `keys`, which counts those of the whole job. It
   /// involves no other process, and the map still grows if more come.
-  void reserve(std::uint64_t keys) { this->local().reserve_share_of(keys); }
+  void reserve(std::uint64_t keys) { this->reserve_share_of(keys); }
 
  private:
   HashMap(Updates& updates, const UpdateOptions& options, Operation operation,

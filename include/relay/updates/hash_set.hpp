@@ -51,7 +51,7 @@ class HashSet : public Container<HashSetPart<Key>, Erasable<Assign>, detail::Pre
   [[gnu::always_inline]] void insert(const Key& key) { this->update(key, {}); }
 
   /// As that of a HashMap.
-  void reserve(std::uint64_t keys) { this->local().reserve_share_of(keys); }
+  void reserve(std::uint64_t keys) { this->reserve_share_of(keys); }
 };
 
 }  // namespace relay

@@ -37,7 +37,7 @@ class ThreadHandle<Container<Part, Operation, Argument>> {
 
  public:
   explicit ThreadHandle(Target& container)
-      : part_(container.local()), batch_(container.anchor_, outlet_of(container)) {}
+      : part_(container.part_), batch_(container.anchor_, outlet_of(container)) {}
 
   [[gnu::always_inline]] void update(const Key& key, const Argument& argument) {
     batch_.require_container();

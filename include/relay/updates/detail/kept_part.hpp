@@ -27,6 +27,8 @@
 
 namespace relay::detail {
 
+[[noreturn]] void reject_use_of_closed_part();
+
 struct KeptPart {
   /// Takes the container's options, and places its keys as those of the others of its Updates are.
   void enter(const UpdateOptions& options, const SharedPartitionMap& map) {
@@ -35,6 +37,13 @@ struct KeptPart {
     is_scratch = options.is_scratch;
     follows_map = follows_map || options.keeps_owners;
     if (follows_map) follow(map);
+  }
+
+  /// Throws MisuseError while it is closed.
+  void require_open() const {
+    if (sent_when_closed) [[unlikely]] {
+      reject_use_of_closed_part();
+    }
   }
 
   /// About what the sections of all its shards expand to. It is 0 only if it has no entry.
@@ -62,8 +71,15 @@ struct KeptPart {
   std::function<std::uint64_t()> slot_order = [] { return 0; };
   /// How many this process has.
   std::function<std::uint64_t()> entries = [] { return 0; };
-  /// The sum of a hash of each of those, with its key.
+  /// The sum of a hash of each of those, with its key. Values that own memory which it can't look
+  /// into count as changed since the last call.
   std::function<std::uint64_t()> digest;
+  /// No padding goes into that, so every copy of the values has the same.
+  bool is_digest_exact = false;
+  /// Whatever else happens to its entries leaves their meaning as it is.
+  bool is_changed_only_by_updates = false;
+  /// Set while it holds half of a phase, from a commit that lacks that phase's start.
+  mutable std::optional<std::uint64_t> sent_when_closed;
   /// If so, follow() loses nothing.
   std::function<bool()> is_as_made;
   /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
@@ -105,6 +121,34 @@ void for_each_saved(const Part& part, auto visit) {
   }
 }
 
+/// The type at the bottom of any strings and vectors.
+template <typename Value>
+struct Innermost : std::type_identity<Value> {};
+template <Sequence Value>
+struct Innermost<Value> : Innermost<typename Value::value_type> {};
+
+template <typename Value>
+constexpr bool has_exact_digest();
+
+template <typename... Fields>
+constexpr bool have_exact_digests(TypeList<Fields...> /*types*/) {
+  return (has_exact_digest<Fields>() && ...);
+}
+
+template <typename Value>
+constexpr bool has_exact_digest() {
+  if constexpr (std::is_array_v<Value>) {
+    return has_exact_digest<std::remove_cv_t<std::remove_extent_t<Value>>>();
+  } else if constexpr (Sequence<Value> || is_optional<Value> || is_std_array<Value>) {
+    return has_exact_digest<std::remove_cv_t<typename Value::value_type>>();
+  } else if constexpr (ListsFields<Value> && !HasLayoutVersion<Value>) {
+    return has_known_fields<Value>() &&
+           have_exact_digests(decltype(FieldList::visit(std::declval<Value>(), TypesOfFields{})){});
+  } else {
+    return std::has_unique_object_representations_v<Value> || std::floating_point<Value>;
+  }
+}
+
 template <typename Value>
 void digest_saved(std::uint64_t& digest, const Value& value) {
   if constexpr (Sequence<Value> || is_span<Value>) {
@@ -140,7 +184,11 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.follow = [&part](const SharedPartitionMap& map) { part.follow(map); };
   kept.entries = [&part] { return part.size(); };
   kept.is_as_made = [&part] { return is_as_made(part); };
-  kept.digest = [&part] {
+  using Value = typename Part::Value;
+  kept.is_digest_exact = std::is_empty_v<Value> || has_exact_digest<Value>();
+  kept.digest = [&part, calls = std::uint64_t{0}]() mutable {
+    if (!std::is_trivially_copyable_v<typename Innermost<Value>::type> && part.size() > 0)
+      return hash_key(++calls);
     std::uint64_t sum = 0;
     for_each_saved(part, [&](const auto& key, const auto&... value) {
       std::uint64_t digest = hash_key(key);

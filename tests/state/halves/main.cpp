@@ -1,0 +1,296 @@
+// state-halves STORY runs a resumable phase after the program has done something else. Rank 0
+// prints the result, and how many slices of that phase the last attempt has made.
+//
+// The last rank dies after a third of the slices, and in the next generation after two thirds, as
+// far as LOSSES says. With DOOMED, all die with it.
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "../../support/call_closure.hpp"
+#include "relay/relay.hpp"
+
+namespace {
+
+using relay::Phase;
+using relay::Status;
+using Word = std::uint64_t;
+using Map = relay::HashMap<Word, Word>;
+
+constexpr Word slices = 60;
+constexpr Word keys = 100;
+
+Word number_in(const char* variable) {
+  const char* const text = std::getenv(variable);
+  return text == nullptr ? 0 : std::stoul(text);
+}
+
+struct Failed {};
+
+void require(Status status) {
+  if (status == Status::failed) throw Failed{};
+}
+
+/// Errors are planted in what a State does with it.
+struct FlawedMap : Map {
+  using Map::kept_part;
+  using Map::Map;
+};
+
+class Attempt {
+ public:
+  Attempt(const relay::Job& job, relay::Checkpoints& checkpoints, std::string variant)
+      : job_(job), checkpoints_(checkpoints), variant_(std::move(variant)) {}
+
+  /// The slices go by what phase 0 has left in the containers that they update.
+  void read() {
+    Map counts{updates_};
+    relay::Lists<Word> lists{updates_, 2};
+    const auto& part = counts.local();
+    relay::State state{checkpoints_, updates_};
+    require(state.run(1, [&](Word /*phase*/) {
+      for (Word key = job_.rank(); key < 100 * keys; key += job_.size()) {
+        counts.add(key, 3);
+        lists.append(key % 2, key);
+      }
+    }));
+    const Word mean = total(part) / keys / 100;
+    // Few keys make pieces of changes, and many make whole ones.
+    const Word touched = variant_ == "few" ? keys : 100 * keys;
+    resume(state, 1, [&](Word slice) {
+      for (Word key = 0; key < touched; ++key) counts.add(key, mean);
+      lists.append(0, slice);
+    });
+    Word elements = 0;
+    lists.local().for_each([&](Word, const std::vector<Word>& list) { elements += list.size(); });
+    report(total(part) + sum(elements));
+  }
+
+  void salt() {
+    Map counts{updates_};
+    Word salt = 0;
+    relay::State state{checkpoints_, updates_, salt};
+    require(state.restore());
+    if (salt == 0) salt = (variant_ == "same" ? 1 : 1 + job_.generation()) * keys;
+    const auto make = [&](Word slice, auto update) {
+      pass(slice);
+      for (Word key = 0; key < keys; ++key) update(key + salt, 1);
+    };
+    require(state.run_resumable(counts, Phase{0}, slices, call_closure, make));
+    report(sum(counts.local().size()));
+  }
+
+  void count_of_slices_by_size() {
+    relay::Array<Word> seen{updates_, 1};
+    relay::State state{checkpoints_, updates_};
+    const Word count = slices + job_.size();
+    const auto make = [&](Word slice) {
+      pass(slice);
+      for (Word key = slice; key < 10 * keys; key += count) seen.add(0, key);
+    };
+    require(state.run_resumable(Phase{0}, count, call_closure, make));
+    report(total(seen.local()));
+  }
+
+  /// One later container is read and destroyed before the call, and the next is made.
+  void stages() {
+    relay::State state{checkpoints_, updates_};
+    require(state.restore());
+    std::optional<Map> first{std::in_place, updates_};
+    require(state.keep_new_containers());
+    require(state.run(1, [&](Word /*phase*/) {
+      if (job_.rank() == 0) first->add(7, 1000);
+    }));
+    const Word amount = total(first->local());
+    first.reset();
+    relay::Array<Word> second{updates_, keys};
+    require(state.keep_new_containers());
+    const Word before = total(second.local());
+    resume(state, 1, [&](Word slice) { second.add(slice, amount + before); });
+    report(total(second.local()));
+  }
+
+  void emptied() {
+    relay::HashMap<Word, Word, relay::Erasable<relay::Add>> left{updates_};
+    relay::State state{checkpoints_, updates_};
+    require(state.run(1, [&](Word /*phase*/) { left.add(0, 1); }));
+    const Word before = sum(left.local().size());
+    resume(state, 1, [&](Word slice) {
+      if (slice == 0) left.erase(0);
+    });
+    report(10 * before + sum(left.local().size()));
+  }
+
+  /// Another container is zeroed before each call, or updated after it.
+  void beside() {
+    Map counts{updates_};
+    relay::Array<Word> other{updates_, 1};
+    relay::State state{checkpoints_, updates_};
+    require(state.restore());
+    const Word struck = variant_ == "before" ? 0 : 1;
+    while (state.phase() < 2) {
+      if (variant_ == "before") other.local().fill([](Word /*index*/) { return 0; });
+      const auto make = [&, phase = state.phase()](Word slice, auto update) {
+        if (phase == struck) pass(slice);
+        update(slice, 1);
+        other.add(0, 1);
+      };
+      require(state.run_resumable(counts, Phase{state.phase()}, slices, call_closure, make));
+      if (variant_ == "after") other.add(0, 1);
+    }
+    report(total(other.local()));
+  }
+
+  void sets() {
+    relay::DisjointSets sets{updates_, 2 * slices + 1};
+    relay::State state{checkpoints_, updates_};
+    require(state.restore());
+    require(sets.finish());
+    const auto make = [&](Word phase, Word slice) {
+      if (phase == 1) pass(slice);
+      sets.join(2 * slices - phase * slices - slice, 2 * slices - phase * slices - slice - 1);
+    };
+    require(state.run_resumable(relay::Until{2}, slices, call_closure, make));
+    require(sets.finish());
+    report(total(sets.local()));
+  }
+
+  /// Each key comes twice, and the marks of the first time are on the heap.
+  void filter() {
+    struct Block {
+      std::vector<char> marks = std::vector<char>(slices);
+    };
+    const auto ignore = [](Block& /*block*/, const Word& /*argument*/) {};
+    Map repeated{updates_};
+    relay::Array<Block, decltype(ignore), Word> filter{updates_, 1, {.is_scratch = true}, ignore};
+    relay::Mailbox<Word> mail{updates_, [&](const Word& key, relay::Rank /*from*/) {
+                                if (filter.local().find(0)->marks[key]++ > 0) repeated.add(key, 1);
+                              }};
+    relay::State state{checkpoints_, updates_};
+    resume(state, 0, [&](Word slice) { mail.send(filter.owner(0), slice % (slices / 2)); });
+    report(total(repeated.local()));
+  }
+
+  /// Two rounds, or another end to a job that was killed in the second.
+  void rounds() {
+    relay::Array<Word> counts{updates_, keys};
+    const auto make = [&](Word phase, Word slice) {
+      if (phase == 1) pass(slice);
+      counts.add(slice, 1);
+    };
+    relay::Gather gather{updates_, counts};
+    std::optional<relay::State> state{std::in_place, checkpoints_, updates_};
+    require(state->restore());
+    if (variant_ == "gather") {
+      gather.ask(0);
+      require(updates_.finish());
+      return report(gather.take_answers().front());
+    }
+    if (variant_ == "plain") {
+      state.reset();
+      for (Word slice = job_.rank(); slice < slices; slice += job_.size()) make(0, slice);
+      require(updates_.finish());
+    } else {
+      const relay::Until end{variant_ == "one" ? 1U : 2U};
+      require(state->run_resumable(end, slices, call_closure, make));
+    }
+    report(total(counts.local()));
+  }
+
+  void flaw() {
+    FlawedMap counts{updates_};
+    relay::detail::KeptPart& kept = counts.kept_part();
+    if (variant_ == "dealing") kept.load = [](auto /*kind*/, auto /*dealt*/) {};
+    if (variant_ == "comparing")
+      kept.save_changes = [](auto& /*chain*/, auto /*shards*/) { return 0; };
+    relay::State state{checkpoints_, updates_};
+    resume(state, 0, [&](Word slice) {
+      for (Word key = 0; key < keys; ++key) counts.add(key, variant_ == "dealing" ? slice : 1);
+    });
+    report(total(counts.local()));
+  }
+
+ private:
+  void pass(Word slice) {
+    ++made_;
+    const auto generation = static_cast<Word>(job_.generation());
+    const bool is_victim = job_.rank() + 1 == job_.size() || number_in("DOOMED") != 0;
+    if (is_victim && generation < number_in("LOSSES") && slice >= (generation + 1) * slices / 3)
+      static_cast<void>(std::raise(SIGKILL));
+  }
+
+  void resume(relay::State& state, Word phase, const auto& make) {
+    require(state.run_resumable(Phase{phase}, slices, call_closure, [&](Word slice) {
+      pass(slice);
+      make(slice);
+    }));
+  }
+
+  Word sum(Word own) {
+    const std::optional<Word> all = all_.all_reduce(own);
+    if (!all) throw Failed{};
+    return *all;
+  }
+
+  Word total(const auto& part) {
+    Word own = 0;
+    part.for_each([&](Word /*key*/, Word value) { own += value; });
+    return sum(own);
+  }
+
+  void report(Word result) {
+    const Word made = sum(made_);
+    if (job_.rank() == 0) fmt::print("result {} made {}\n", result, made);
+  }
+
+  relay::Job job_;
+  relay::Checkpoints& checkpoints_;
+  std::string variant_;
+  relay::Collectives all_{job_};
+  relay::Updates updates_{job_};
+  Word made_ = 0;
+};
+
+int run(const std::string& story, const std::string& variant) {
+  const std::map<std::string, void (Attempt::*)()> stories{
+      {"read", &Attempt::read},
+      {"salt", &Attempt::salt},
+      {"size", &Attempt::count_of_slices_by_size},
+      {"stages", &Attempt::stages},
+      {"emptied", &Attempt::emptied},
+      {"beside", &Attempt::beside},
+      {"sets", &Attempt::sets},
+      {"filter", &Attempt::filter},
+      {"rounds", &Attempt::rounds},
+      {"flaw", &Attempt::flaw}};
+  relay::Job job = relay::Job::join();
+  relay::Checkpoints checkpoints;
+  const auto failure = job.run_with_recovery([&](relay::Job& survivors) {
+    try {
+      (Attempt{survivors, checkpoints, variant}.*stories.at(story))();
+      return Status::done;
+    } catch (const Failed&) {
+      return Status::failed;
+    }
+  });
+  if (failure) fmt::print("failed: {}\n", failure->message);
+  return failure ? 1 : 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  static_cast<void>(std::setvbuf(stdout, nullptr, _IOLBF, 0));
+  try {
+    return run(argv[1], argc > 2 ? argv[2] : "");
+  } catch (const std::exception& error) {
+    std::printf("threw: %s\n", error.what());
+    return 2;
+  }
+}
