@@ -1,11 +1,9 @@
 // Joining, regrouping and leaving, for relay/job.py.
-#include <map>
 #include <string>
 #include <utility>
 
+#include "api/job_access.hpp"
 #include "bindings.hpp"
-#include "bootstrap/late_files.hpp"
-#include "bootstrap/program_build.hpp"
 #include "session.hpp"
 
 namespace relay::python {
@@ -54,9 +52,11 @@ JobHandle recover(const JobHandle& self, const RegroupOptions& regrouping,
   return next_generation(self, work);
 }
 
-/// The last turn, after a phase that has returned.
+/// The last turn, after a phase that has returned. It may yet count as failed.
 void note_done(JobHandle& self) {
   self.session->call([&] {
+    if (state::JobAccess{self.job}.has_seen_leavers_off())
+      throw JobFailed{self.job.failure().value()};
     static_cast<void>(self.job.run_with_recovery([](const Job&) { return Status::done; }));
   });
 }
@@ -81,10 +81,6 @@ auto from_roster(Result (Job::*query)(Arguments...) const) {
 }
 
 void bind_options(py::module_& module) {
-  module.def("set_own_script", [](std::string digest, std::map<std::string, std::string> modules) {
-    bootstrap::set_own_script({std::move(digest), std::move(modules)});
-  });
-  module.def("note_late_module", bootstrap::note_late_module);
   py::class_<PortRange>(module, "PortRange").def(py::init<std::uint16_t, std::uint16_t>());
   py::class_<JobOptions>(module, "JobOptions")
       .def(py::init())

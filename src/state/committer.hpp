@@ -32,7 +32,6 @@ class Keeper::Committer {
   bool has_leavers() const { return saver_.has_leavers(); }
   /// The generation fails, so it throws EpochFailed.
   [[noreturn]] void see_leavers_off();
-  bool has_seen_leavers_off() const { return has_seen_leavers_off_; }
 
   // The single steps, for a restore.
   HeldCommit start(std::uint64_t phases, HalfDone half_done);
@@ -40,8 +39,9 @@ class Keeper::Committer {
   HeldCommit& save_anew(HeldCommit started);
   void confirm(HeldCommit& commit);
 
-  /// Call it at the end of a restore. A sequel has no shards to compare the containers with.
-  void note_restored_contents();
+  /// Call it at the end of a restore, with any digests that are at hand. A sequel has no shards to
+  /// compare the containers with, and a chain that was carried has other keys.
+  void note_restored_contents(const std::map<std::size_t, std::uint64_t>& digests);
   /// The same for a container that is kept from now on.
   void note_added(std::size_t container);
   /// Whether this process's part holds what the last commit or restore left in it. A write through
@@ -57,6 +57,10 @@ class Keeper::Committer {
 
  private:
   HeldCommit& save(HeldCommit started);
+  /// By container, for a commit of slices.
+  std::map<std::size_t, Handling> plan_to_keep_start();
+  /// Adds those of the RestoredShards to the handlings, and gives these to the PieceMaker.
+  void carry(std::map<std::size_t, Handling> handlings, const RestoredShards::Filter& is_carried);
   /// Saves, writes and confirms it.
   void complete(HeldCommit started);
   /// Frees every commit but that one, and the one of which it is a sequel.
@@ -78,7 +82,6 @@ class Keeper::Committer {
   std::uint64_t next_serial_ = 0;
   FirstContents first_;
   bool has_gone_back_ = false;
-  bool has_seen_leavers_off_ = false;
 };
 
 }  // namespace relay::state

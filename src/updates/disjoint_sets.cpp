@@ -37,6 +37,9 @@ DisjointSets::DisjointSets(Updates& updates, std::uint64_t size, const UpdateOpt
   detail::StoredType type = drops_.kept_part().stored_type();
   type.operation = detail::operation_of_sets;
   drops_.kept_part().stored_type = [type] { return type; };
+  // A flatten changes no set, so finish() may come between a commit and a resumable phase.
+  drops_.kept_part().is_changed_only_by_updates = true;
+  drops_.kept_part().updates_sent = [this] { return links_.statistics().pushed; };
 }
 
 void DisjointSets::handle(Link link) {
