@@ -19,16 +19,17 @@ Keeper::Committer::Committer(Job& job, Store& store, Exchange& exchange, Content
       forecast_(forecast),
       saver_(job, store, exchange) {}
 
-void Keeper::Committer::go_on_with(std::uint64_t next_serial, bool goes_back,
-                                   const FirstContents& first) {
+void Keeper::Committer::go_on_with(const RestorePlan::Choice& choice, const FirstContents& first) {
   first_ = first;
-  next_serial_ = next_serial;
-  has_gone_back_ |= goes_back;
+  next_serial_ = choice.next_serial;
+  has_gone_back_ |= choice.goes_back;
+  is_amid_call_ = choice.manifest.is_amid_call;
 }
 
 void Keeper::Committer::commit_phase() {
   job_.show_life_during([this] {
     contents_.align_values(exchange_);
+    is_amid_call_ = phases_ + 1 < end_of_call_;
     complete(start(phases_ + 1, {}));
   });
   job_.note_commit();
@@ -55,7 +56,10 @@ HeldCommit& Keeper::Committer::save(HeldCommit started) {
   // What a sequel follows was cut for other owners.
   const HeldCommit* const last = last_commit_->manifest.is_sequel() ? nullptr : last_commit_;
   const bool is_leaving = JobAccess{job_}.leaves_at_commit();
-  if (is_leaving) forecast_.hold_leavers();
+  // A directory outlives the job, so its commit is worth finishing even for a host without heirs.
+  const bool is_worth_awaiting =
+      disk_.directory() && JobAccess{job_}.age_of_notice() < forecast_.notice_wait();
+  if (is_leaving || is_worth_awaiting) forecast_.hold_leavers();
   const auto free_older = [&] { free_all_but(serial); };
   std::map<std::size_t, Handling> handlings;
   if (started.manifest.half_done.has_start) handlings = plan_to_keep_start();
@@ -128,6 +132,7 @@ void Keeper::Committer::complete(HeldCommit started) {
   HeldCommit& commit = save(std::move(started));
   disk_.write(commit);
   confirm(commit);
+  if (disk_.directory() && !has_leavers()) forecast_.expect_soon();
   contents_.later().note_commit(commit.manifest.half_done.has_start);
   // A job that has started afresh only does again what it had done, and might for ever.
   if (!has_gone_back_) job_.note_progress();
@@ -144,6 +149,7 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, HalfDone half_done) {
                      encode_owners(*contents_.updates().partition_map())},
                     job_.rank()};
   commit.manifest.first_digest = first_.digest;
+  commit.manifest.is_amid_call = is_amid_call_;
   commit.manifest.was_filled = first_.is_filled;
   commit.manifest.operations = contents_.types().operations();
   commit.manifest.value_names = contents_.types().value_names();
@@ -209,8 +215,14 @@ void Keeper::Committer::note_added(std::size_t container) {
   saver_.pieces().disown_chain(container);
 }
 
+bool Keeper::Committer::has_sent_updates(std::size_t container) const {
+  return contents_.parts()[container]->updates_sent() != sent_at_last_commit_[container];
+}
+
 bool Keeper::Committer::is_as_committed(std::size_t container) {
   const detail::KeptPart& part = *contents_.parts()[container];
+  if (has_sent_updates(container)) return false;
+  if (part.is_changed_only_by_updates) return true;
   const auto digest = digests_.find(container);
   if (digest != digests_.end()) return part.digest() == digest->second;
   return saver_.pieces().is_as_in(*last_commit_, container, part);

@@ -1,6 +1,7 @@
 // The steps of a commit, and what a process knows of its last one.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -20,7 +21,9 @@ class Keeper::Committer {
             CommitForecast& forecast);
 
   /// Takes what a restore has chosen.
-  void go_on_with(std::uint64_t next_serial, bool goes_back, const FirstContents& first);
+  void go_on_with(const RestorePlan::Choice& choice, const FirstContents& first);
+  /// The phases below `end` are those of a call of run_resumable(), or earlier ones.
+  void note_call(std::uint64_t end) { end_of_call_ = std::max(end_of_call_, end); }
 
   void commit_phase();
   /// A commit in the middle of a resumable phase. The values stay as the last commit has them,
@@ -44,9 +47,10 @@ class Keeper::Committer {
   void note_restored_contents(const std::map<std::size_t, std::uint64_t>& digests);
   /// The same for a container that is kept from now on.
   void note_added(std::size_t container);
-  /// Whether this process's part holds what the last commit or restore left in it. A write through
-  /// a reference leaves no other trace.
+  /// Whether this process's part holds what the last commit or restore left in it, and it has sent
+  /// no update. A write through a reference leaves no other trace.
   bool is_as_committed(std::size_t container);
+  bool has_sent_updates(std::size_t container) const;
 
   /// Null once it has been freed for the next.
   HeldCommit* last() const { return last_commit_; }
@@ -80,6 +84,9 @@ class Keeper::Committer {
   std::map<std::size_t, std::uint64_t> digests_;
   std::uint64_t phases_ = 0;
   std::uint64_t next_serial_ = 0;
+  std::uint64_t end_of_call_ = 0;
+  /// As in the Manifest.
+  bool is_amid_call_ = false;
   FirstContents first_;
   bool has_gone_back_ = false;
 };

@@ -9,6 +9,7 @@
 
 #include "os/file.hpp"
 #include "os/output.hpp"
+#include "os/page_cache.hpp"
 #include "os/text.hpp"
 
 namespace relay::state {
@@ -38,10 +39,19 @@ std::string file_name(Rank origin, std::uint64_t file, std::uint64_t serial) {
   return file == serial ? concat("rank-", origin) : concat("rank-", origin, "-of-", file);
 }
 
-/// One that can't be looked at gets a stamp that no file has.
-FileStamp stamp_of(const fs::path& file) {
-  std::error_code unknown;
-  return {fs::file_size(file, unknown), fs::last_write_time(file, unknown)};
+/// The page cache would hide what has happened on the disk.
+bool is_on_disk(const fs::path& file, std::span<const Excerpt> excerpts) {
+  constexpr std::size_t most_read_bytes = std::size_t{1} << 20;
+  os::evict_from_page_cache(file);
+  Bytes room;
+  for (const auto& [offset, bytes] : excerpts) {
+    for (std::size_t done = 0; done < bytes.size(); done += room.size()) {
+      room.resize(std::min(most_read_bytes, bytes.size() - done));
+      if (os::read_own_file(file, offset + done, room) != room.size()) return false;
+      if (!bytes.substr(done).starts_with(room)) return false;
+    }
+  }
+  return true;
 }
 
 struct Folder {
@@ -218,22 +228,17 @@ void Directory::discard_first_state(Claim claim) const {
 }
 
 bool Directory::share_file(std::uint64_t last, std::uint64_t serial, Claim claim, Rank origin,
-                           std::uint64_t file, const FileStamp& stamp) const {
+                           std::uint64_t file, std::span<const Excerpt> excerpts) const {
   require_claim(claim);
   const fs::path source = path_ / folder_name(last, claim) / file_name(origin, file, last);
   const fs::path folder = path_ / (folder_name(serial, claim) + unfinished_suffix);
   try {
-    if (!os::size_of_file(source) || stamp_of(source) != stamp) return false;
+    if (!os::size_of_file(source) || !is_on_disk(source, excerpts)) return false;
     os::make_folder(folder);
   } catch (const Error&) {
     return false;  // If the trouble lasts, write_shards() reports it.
   }
   return os::try_link(source, folder / file_name(origin, file, serial));
-}
-
-FileStamp Directory::stamp_of_file(std::uint64_t serial, Claim claim, Rank origin) const {
-  return stamp_of(path_ / (folder_name(serial, claim) + unfinished_suffix) /
-                  file_name(origin, serial, serial));
 }
 
 std::vector<Extent> Directory::write_shards(std::uint64_t serial, Claim claim, Rank origin,

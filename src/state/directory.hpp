@@ -24,12 +24,10 @@
 
 namespace relay::state {
 
-/// By this, a process knows that a file is still as it wrote it.
-struct FileStamp {
-  std::uintmax_t size = 0;
-  std::filesystem::file_time_type written_at = {};
-
-  bool operator==(const FileStamp&) const = default;
+/// What a file must have at that offset.
+struct Excerpt {
+  std::uint64_t offset = 0;
+  std::string_view bytes;
 };
 
 /// All calls throw Error, with the path, if the system refuses or a file is not as it was written.
@@ -61,12 +59,10 @@ class Directory {
   void discard_first_state(Claim claim) const;
 
   /// Gives a commit that is not published yet a file that the `last` has, of the same claim.
-  /// Returns false if that can't be done, as on a file system without links, or if the file has
-  /// changed.
+  /// Returns false if that can't be done, as on a file system without links, or if the disk no
+  /// longer has those excerpts.
   bool share_file(std::uint64_t last, std::uint64_t serial, Claim claim, Rank origin,
-                  std::uint64_t file, const FileStamp& stamp) const;
-  /// Of what write_shards() has just written.
-  FileStamp stamp_of_file(std::uint64_t serial, Claim claim, Rank origin) const;
+                  std::uint64_t file, std::span<const Excerpt> excerpts) const;
   /// Writes and syncs one rank's shards, and the names of the files that it shares.
   std::vector<Extent> write_shards(std::uint64_t serial, Claim claim, Rank origin,
                                    std::span<const std::string_view> shards) const;

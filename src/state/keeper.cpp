@@ -1,5 +1,6 @@
 #include "state/keeper.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "job/custody.hpp"
@@ -46,8 +47,8 @@ void Keeper::restore() {
   close_half_of_phase();
 }
 
-/// A read would show half of the phase, and a plain phase would add all of itself to that. The marks
-/// are in the parts, since those may outlive the State.
+/// A read would show half of the phase, and a plain phase would add all of itself to that. The
+/// marks are in the parts, since those may outlive the State.
 void Keeper::close_half_of_phase() {
   const HalfDone& half = committer_->last()->manifest.half_done;
   if (!half.lacks_start()) return;
@@ -91,6 +92,30 @@ void Keeper::commit() {
   forecast_.end_phase();
   commit_phase();
   follow_commit();
+}
+
+void Keeper::note_call(std::uint64_t end) {
+  committer_->note_call(end);
+}
+
+void Keeper::undo_what_was_repeated(std::uint64_t end, bool is_first_call) {
+  const Manifest& last = committer_->last()->manifest;
+  if (end > phases() && !last.is_amid_call) return;
+  contents_->require_unchanged();
+  Bytes values;
+  contents_->values().save(values);
+  if (values != last.values) contents_->values().load(detail::Reader{last.values});
+  // A program may skip many calls, and to find a write takes a pass over each container.
+  const bool looks_for_writes = is_first_call || end >= phases();
+  std::uint64_t changed = 0;
+  job_.show_life_during([&] {
+    changed = std::ranges::count_if(contents_->containers(), [&](std::size_t container) {
+      return looks_for_writes ? !committer_->is_as_committed(container)
+                              : committer_->has_sent_updates(container);
+    });
+  });
+  exchange_.add_up_words(std::as_writable_bytes(std::span{&changed, 1}));
+  if (changed > 0) restore();
 }
 
 void Keeper::run_feed(const detail::Feed& feed) {

@@ -25,6 +25,11 @@ class Keeper {
   void restore();
   void keep_new_containers();
   void commit();
+  /// For a call of run_resumable() that ends with the phase before `end`.
+  void note_call(std::uint64_t end);
+  /// Call it if nothing has been committed since the restore. If an earlier attempt has got through
+  /// that call's first phase, the commit has all that precedes the call. It undoes the repetition.
+  void undo_what_was_repeated(std::uint64_t end, bool is_first_call);
   /// Runs a resumable phase and commits it.
   void run_feed(const detail::Feed& feed);
 

@@ -77,6 +77,7 @@ void take_later_containers(Reader& reader, Manifest& manifest) {
 void take_start_and_checks(Reader& reader, Manifest& manifest) {
   HalfDone& half_done = manifest.half_done;
   half_done.has_start = reader.take<std::uint8_t>() != 0;
+  manifest.is_amid_call = reader.take<std::uint8_t>() != 0;
   take_all(reader, half_done.setting, half_done.tally);
   for (LaterContainer& later : manifest.later) later.is_restored = reader.take<std::uint8_t>() != 0;
   for (Piece& piece : manifest.pieces)
@@ -123,7 +124,8 @@ bool has_sound_chains(const Manifest& manifest) {
     if (piece.container >= manifest.containers) return false;
     if (piece.is_of_slices != 0 && !manifest.half_done.has_start) return false;
     if (goes_on && piece.is_of_slices < before->is_of_slices) return false;
-    const bool starts_anew = goes_on && piece.is_of_slices > before->is_of_slices && piece.depth == 0;
+    const bool starts_anew =
+        goes_on && piece.is_of_slices > before->is_of_slices && piece.depth == 0;
     if (!starts_anew && piece.depth != (goes_on ? before->depth + 1 : 0)) return false;
     before = &piece;
   }
@@ -171,7 +173,7 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
     put_all(body, later.description, later.operation, later.given_name, later.label,
             later.is_destroyed);
   }
-  put_all(body, half_done.has_start, half_done.setting, half_done.tally);
+  put_all(body, half_done.has_start, manifest.is_amid_call, half_done.setting, half_done.tally);
   for (const LaterContainer& later : manifest.later) put_all(body, later.is_restored);
   for (const Piece& piece : manifest.pieces)
     put_all(body, piece.contents.entries, piece.contents.digest);

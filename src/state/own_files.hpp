@@ -28,7 +28,7 @@ class OwnFiles {
   std::vector<Piece> pieces_;
   std::vector<Extent> extents_;
   /// By Extent::file.
-  std::map<std::uint64_t, FileStamp> stamps_;
+  std::map<std::uint64_t, std::uint64_t> sizes_;
 };
 
 }  // namespace relay::state

@@ -296,7 +296,7 @@ FirstContents Keeper::Restorer::agree_on_first_contents(const RestorePlan::Choic
 }
 
 void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
-  committer_.go_on_with(choice.next_serial, choice.goes_back, agree_on_first_contents(choice));
+  committer_.go_on_with(choice, agree_on_first_contents(choice));
   store_.first_state = choice.first_state;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.

@@ -181,12 +181,9 @@ void Keeper::Resumer::take_up_slices(const Standing& standing) {
 std::uint64_t Keeper::Resumer::find_earlier_changes() {
   std::uint64_t changed = 0;
   for (const std::size_t container : contents_.containers()) {
-    const detail::KeptPart& part = *contents_.parts()[container];
-    const bool is_same = part.updates_sent() == committer_.sent_at_last_commit(container) &&
-                         (part.is_changed_only_by_updates || committer_.is_as_committed(container));
-    if (is_same) continue;
+    if (committer_.is_as_committed(container)) continue;
     changed |= std::uint64_t{1} << container % 64;
-    const bool is_named = &part == feed_.part;
+    const bool is_named = contents_.parts()[container] == feed_.part;
     const bool is_fed = is_named || feed_.part == nullptr;
     if (!(is_fed && feed_.refuses_changes) && half_done_.finished.empty()) continue;
     throw MisuseError(
@@ -261,7 +258,7 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
 bool Keeper::Resumer::has_order_dependent_updates() const {
   return std::ranges::any_of(contents_.containers(), [this](std::size_t container) {
     const detail::KeptPart& part = *contents_.parts()[container];
-    return part.updates_sent() != committer_.sent_at_last_commit(container) &&
+    return committer_.has_sent_updates(container) &&
            part.stored_type().operation == detail::stored_name_of<Append>();
   });
 }
@@ -327,9 +324,9 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
 void Keeper::Resumer::check_tally(std::uint64_t tally) {
   half_done_.tally = tally;
   if (tally == half_done_.tally_of_finished()) return;
-  throw Error(broken_invariant("each slice is in the state once", "the slices that were made in phase ",
-                               committer_.phases(), " are not the ",
-                               half_done_.slices - half_done_.slices_left(), " that count as finished"));
+  throw Error(broken_invariant(
+      "each slice is in the state once", "the slices that were made in phase ", committer_.phases(),
+      " are not the ", half_done_.slices - half_done_.slices_left(), " that count as finished"));
 }
 
 void Keeper::Resumer::save_if_due(CommitPace& pace, int trial_parts) {

@@ -125,7 +125,12 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
   // A plain loop may follow the program's own commits, to tell the job that none is left.
   const bool counts_commits = is_resumable && !has_failed_ && phase() > restored_phases_;
   const std::uint64_t reached = std::max(end_of_calls_, counts_commits ? phase() : 0);
-  if (end == 0 || end > reached) return Status::done;
+  if (end == 0 || (end > reached && !is_resumable)) return Status::done;
+  if (end > reached) {
+    keeper_->note_call(end);
+    if (has_failed_ || phase() > restored_phases_ || phase() == 0) return Status::done;
+    return finish_phase_and([&] { keeper_->undo_what_was_repeated(end, end_of_calls_ == 0); });
+  }
   return finish_phase_and([&] {
     throw MisuseError(
         concat(call, ": this call ends with phase ", end - 1,

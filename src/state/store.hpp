@@ -91,12 +91,14 @@ struct Manifest {
   std::vector<LaterContainer> later = {};
   /// On how many its pieces were placed. It is not written to disk.
   int nodes = 0;
+  /// Its last phase was that of a call of run_resumable() with more phases to come.
+  bool is_amid_call = false;
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
                     self.names, self.operations, self.value_names, self.pieces, self.is_plain,
-                    self.later, self.nodes);
+                    self.later, self.nodes, self.is_amid_call);
   }
 
   /// Its place among the containers.

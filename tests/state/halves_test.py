@@ -46,6 +46,10 @@ class SeesTheStart(HalfTest):
     def test_sets_that_are_finished_after_the_restore(self):
         self.assert_goes_on("sets", 0)
 
+    def test_what_precedes_a_call_that_has_committed_a_phase_counts_once(self):
+        self.assert_goes_on("repeated phases", 11)
+        self.assert_goes_on("repeated until", 11)
+
     def test_a_change_that_changes_nothing_at_the_start(self):
         self.assert_gives("beside before", SLICES, LOSSES=2, most_made=SLICES // 2)
 

@@ -17,6 +17,7 @@
 #include <thread>
 #include <utility>
 
+#include "../../support/call_closure.hpp"
 #include "relay/relay.hpp"
 
 namespace {
@@ -109,7 +110,8 @@ class Program {
         if (slice >= 4 * static_cast<std::uint64_t>(job_.size())) wait_at_gate();
         table.add(slice, 1);
       };
-      if (state.run_resumable(1, slices, make) == Status::failed) return Status::failed;
+      if (state.run_resumable(relay::Until{1}, slices, call_closure, make) == Status::failed)
+        return Status::failed;
     }
     kept_ = table.local().size();
     return Status::done;

@@ -1,13 +1,15 @@
-// state-halves STORY runs a resumable phase after the program has done something else. Rank 0
-// prints the result, and how many slices of that phase the last attempt has made.
+// state-halves STORY [VARIANT] runs a resumable phase after the program has done something else.
+// Rank 0 prints the result, and how many slices of that phase the last attempt has made.
 //
 // The last rank dies after a third of the slices, and in the next generation after two thirds, as
 // far as LOSSES says. With DOOMED, all die with it.
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -147,6 +149,29 @@ class Attempt {
     report(total(other.local()));
   }
 
+  /// What comes before the call of phase 0 is done again by a retry at phase 1.
+  void repeated() {
+    Map counts{updates_};
+    relay::Array<Word> other{updates_, 1};
+    Word attempts = 0;
+    relay::State state{checkpoints_, updates_, attempts};
+    require(state.restore());
+    if (job_.rank() == 0) other.add(0, 10);
+    ++attempts;
+    const auto make = [&](Word slice, auto update) {
+      if (state.phase() == 1) pass(slice);
+      update(slice, 1);
+    };
+    if (variant_ == "until") {
+      const auto make_round = [&](Word /*phase*/, Word slice, auto update) { make(slice, update); };
+      require(state.run_resumable(counts, relay::Until{2}, slices, call_closure, make_round));
+    } else {
+      for (const Word phase : {0, 1})
+        require(state.run_resumable(counts, Phase{phase}, slices, call_closure, make));
+    }
+    report(total(other.local()) + attempts);
+  }
+
   void sets() {
     relay::DisjointSets sets{updates_, 2 * slices + 1};
     relay::State state{checkpoints_, updates_};
@@ -201,6 +226,18 @@ class Attempt {
       require(state->run_resumable(end, slices, call_closure, make));
     }
     report(total(counts.local()));
+  }
+
+  /// Its second commit changes nothing, and waits for the file that the variant names.
+  void constant() {
+    relay::Array<Word> table{updates_, 100 * keys};
+    relay::State state{checkpoints_, updates_};
+    require(state.run(2, [&](Word phase) {
+      if (phase == 0) return table.local().fill([](Word index) { return index; });
+      if (job_.rank() == 0) fmt::print("waiting\n");
+      while (!std::filesystem::exists(variant_)) ::usleep(10'000);
+    }));
+    report(total(table.local()));
   }
 
   void flaw() {
@@ -268,7 +305,9 @@ int run(const std::string& story, const std::string& variant) {
       {"sets", &Attempt::sets},
       {"filter", &Attempt::filter},
       {"rounds", &Attempt::rounds},
-      {"flaw", &Attempt::flaw}};
+      {"flaw", &Attempt::flaw},
+      {"constant", &Attempt::constant},
+      {"repeated", &Attempt::repeated}};
   relay::Job job = relay::Job::join();
   relay::Checkpoints checkpoints;
   const auto failure = job.run_with_recovery([&](relay::Job& survivors) {
