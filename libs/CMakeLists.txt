@@ -9,7 +9,7 @@ function(add_relay_library name)
                         POSITION_INDEPENDENT_CODE ON)
   target_compile_options(relay_${name} PRIVATE -fno-semantic-interposition)
   target_include_directories(relay_${name} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(relay_${name} PUBLIC relay)
+  target_link_libraries(relay_${name} PUBLIC relay PRIVATE $<BUILD_INTERFACE:relay_internals>)
 endfunction()
 
 file(GLOB paths_sources CONFIGURE_DEPENDS paths/*.cpp)
@@ -36,8 +36,7 @@ set(reads_link_flags -lz)
 add_library(relay_libs_internals INTERFACE)
 target_include_directories(relay_libs_internals INTERFACE ${CMAKE_CURRENT_SOURCE_DIR}
                                                           ${ZLIB_INCLUDE_DIR})
-target_link_libraries(relay_reads PRIVATE $<BUILD_INTERFACE:relay_libs_internals>
-                                          $<BUILD_INTERFACE:relay_internals>)
+target_link_libraries(relay_reads PRIVATE $<BUILD_INTERFACE:relay_libs_internals>)
 
 # Each is used if it is found, unless -DRELAY_KMER_WITH_<NAME>=OFF.
 function(use_if_found name headers libraries purpose)

@@ -3,16 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <exception>
 #include <limits>
 #include <new>
 #include <optional>
 #include <utility>
 
+#include "api/job_access.hpp"
 #include "crew/collectives.hpp"
 #include "os/lack.hpp"
 #include "reads/share_parser.hpp"
 #include "reads/slice_index.hpp"
+#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay {
 namespace {
@@ -20,6 +23,17 @@ namespace {
 /// An exception of the program's, on its way through the reader.
 struct FromVisit {
   std::exception_ptr exception;
+};
+
+/// Shows a pause limit that the reader gets on, and so only between the program's calls.
+class Worker final : public crew::Attendant {
+ public:
+  explicit Worker(std::shared_ptr<std::atomic<bool>> flag) : flag_(std::move(flag)) {}
+
+  void attend() override { detail::WorkFlag{flag_.get()}.raise_beside_others(); }
+
+ private:
+  std::shared_ptr<std::atomic<bool>> flag_;
 };
 
 /// Gives a slice the records that begin in it, whole.
@@ -112,6 +126,7 @@ struct ReadSlices::Files {
   std::optional<reads::SliceIndex> index;
   /// It had no part in making the index, so nothing has shown that its files are whole.
   bool is_told = false;
+  std::weak_ptr<std::atomic<bool>> work_flag;
 };
 
 ReadSlices::ReadSlices(std::vector<std::string> paths, ReadSliceOptions options)
@@ -126,6 +141,7 @@ ReadSlices::~ReadSlices() = default;
 
 Status ReadSlices::open(const Job& job) {
   crew::Crew crew{job};
+  files_->work_flag = state::JobAccess{job}.work_flag();
   bool is_newcomer = false;
   try {
     const bool has_index = files_->index.has_value();
@@ -171,10 +187,10 @@ void ReadSlices::for_each_read(std::uint64_t slice,
   if (slice >= slices()) {
     throw MisuseError(fmt::format("there is no slice {}: the reads have {}", slice, slices()));
   }
-  crew::Attendant nobody;
+  Worker worker{files.work_flag.lock()};
   ReadCollector collector{files.index->first_reads[slice], visit};
   try {
-    parse_share(nobody, files.index->share_of(slice, files.inputs), collector);
+    parse_share(worker, files.index->share_of(slice, files.inputs), collector);
   } catch (const FromVisit& thrown) {
     std::rethrow_exception(thrown.exception);
   } catch (const reads::NoDescriptor& lack) {

@@ -23,7 +23,7 @@ bool accepts(RecordParser& parser, const LinePiece& piece) {
 }  // namespace
 
 std::optional<std::uint64_t> find_seam(crew::Attendant& attendant, const InputFile& input,
-                                       const File& file, const Entry& entry) {
+                                       const File& file, const Entry& entry, std::uint64_t limit) {
   if (entry.bit == 0) return 0;
   const auto source = open_source(input, file, entry);
   LineReader lines{*source};
@@ -36,6 +36,7 @@ std::optional<std::uint64_t> find_seam(crew::Attendant& attendant, const InputFi
   while (true) {
     attendant.attend();
     const std::uint64_t position = lines.consumed();
+    if (position > limit) return std::nullopt;
     const auto piece = lines.next();
     if (!piece) return std::nullopt;
     const bool starts_line = piece->starts_line && position > 0;

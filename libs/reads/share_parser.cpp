@@ -40,12 +40,19 @@ class ShareParser {
   ParsedShare read(const File& file, ByteSource& source) {
     // The source of alignments begins and ends with whole records by itself.
     const bool has_seams = !share_.input.holds_alignments();
-    const auto seam_after = [&](const Entry& entry) {
-      return find_seam(attendant_, share_.input, file, entry);
+    const auto seam_after = [&](const Entry& entry, std::uint64_t limit) {
+      return find_seam(attendant_, share_.input, file, entry, limit);
     };
-    const std::uint64_t begin = has_seams ? seam_after(share_.begin).value_or(end_of_file) : 0;
-    const auto last_seam = has_seams && share_.end ? seam_after(*share_.end) : std::nullopt;
-    const std::uint64_t end = last_seam ? share_.text_bytes + *last_seam : end_of_file;
+    // A line of FASTA may span thousands of shares. One in which no line begins has no letters.
+    const bool is_fasta = share_.input.format == Format::fasta;
+    const std::uint64_t limit = is_fasta && share_.end ? share_.text_bytes : end_of_file;
+    const auto first_seam = has_seams ? seam_after(share_.begin, limit) : 0;
+    const auto last_seam =
+        has_seams && first_seam && share_.end ? seam_after(*share_.end, end_of_file) : std::nullopt;
+    // It is read past its end all the same, for the checksums of gzip.
+    const std::uint64_t begin = first_seam.value_or(limit == end_of_file ? limit : limit + 1);
+    std::uint64_t end = last_seam ? share_.text_bytes + *last_seam : end_of_file;
+    if (!first_seam) end = 0;
 
     sink_.begin_share(source);
     LineReader lines{source};
@@ -57,10 +64,11 @@ class ShareParser {
       const std::string_view letters = parser_.take(*piece);
       if (parser_.records() > records) sink_.begin_record();
       if (!letters.empty()) sink_.add_letters(letters);
-      attendant_.tick();
+      // A piece that does not end its line is long.
+      piece->ends_line ? attendant_.tick() : attendant_.attend();
     }
     parser_.finish();
-    if (share_.input.format == Format::fasta) read_overhang(lines);
+    if (is_fasta && first_seam) read_overhang(lines);
     sink_.end_share();
     return {parser_.records()};
   }
@@ -72,6 +80,7 @@ class ShareParser {
       const std::string_view letters = piece->text.substr(0, wanted);
       sink_.add_overhang(letters);
       wanted -= letters.size();
+      attendant_.attend();
     }
   }
 

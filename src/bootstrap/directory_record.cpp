@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <fstream>
 #include <map>
 #include <thread>
 #include <utility>
@@ -15,6 +17,7 @@
 #include "os/descriptor.hpp"
 #include "os/file.hpp"
 #include "os/output.hpp"
+#include "os/text.hpp"
 #include "relay/base/error.hpp"
 
 namespace relay::bootstrap {
@@ -26,18 +29,49 @@ constexpr Duration touch_interval = 500ms;
 /// Some file systems keep only whole seconds.
 constexpr Duration time_to_see_a_touch = 2500ms;
 
-using TouchTimes = std::map<std::string, std::time_t>;
+/// Before version 4, NFS keeps the lock of a host that never comes back.
+bool do_locks_end_with_hosts(const struct stat& file) {
+  const std::string device = concat(' ', major(file.st_dev), ':', minor(file.st_dev), ' ');
+  std::ifstream mounts{"/proc/self/mountinfo"};
+  for (std::string line; std::getline(mounts, line);) {
+    if (line.find(device) != std::string::npos && line.find(" - nfs ") != std::string::npos)
+      return false;
+  }
+  return mounts.eof();
+}
 
-TouchTimes read_touch_times(const fs::path& folder) {
-  TouchTimes times;
+struct Signs {
+  std::time_t touched_at = 0;
+  bool is_locked = false;
+};
+
+std::map<std::string, Signs> read_signs(const fs::path& folder) {
+  std::map<std::string, Signs> signs;
   for (const std::string& name : os::list_folder(folder)) {
     // Unlike stat(), opening makes an NFS client ask its server.
-    const int number = ::open((folder / name).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-    if (number < 0) continue;
-    const os::Descriptor file{number};
-    if (struct stat status{}; ::fstat(number, &status) == 0) times[name] = status.st_mtime;
+    const os::Descriptor file{::open((folder / name).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+    struct stat status {};
+    if (!file || ::fstat(file.number(), &status) != 0) continue;
+    struct flock lock {
+      .l_type = F_WRLCK, .l_whence = SEEK_SET
+    };
+    const bool has_answer =
+        do_locks_end_with_hosts(status) && ::fcntl(file.number(), F_GETLK, &lock) == 0;
+    signs[name] = {status.st_mtime, has_answer && lock.l_type != F_UNLCK};
   }
-  return times;
+  return signs;
+}
+
+/// Unlike touches, a lock lasts while its holder is paused. It lasts until the result is closed.
+os::Descriptor try_lock(const fs::path& path) {
+  os::Descriptor file{::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC)};
+  struct flock lock {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET
+  };
+  if (struct stat status{};
+      file && ::fstat(file.number(), &status) == 0 && do_locks_end_with_hosts(status))
+    ::fcntl(file.number(), F_SETLK, &lock);
+  return file;
 }
 
 bool could_be_made(const fs::path& path) {
@@ -79,6 +113,7 @@ void DirectoryRecord::show_life(int node_rank) const {
   if (::access(file.c_str(), F_OK) != 0) os::write_synced_file(file, {});
   // A file server that is down must not hold up the launcher, nor its end.
   std::thread{[file] {
+    const os::Descriptor locked = try_lock(file);
     while (true) {
       ::utimensat(AT_FDCWD, file.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
       std::this_thread::sleep_for(touch_interval);
@@ -87,13 +122,14 @@ void DirectoryRecord::show_life(int node_rank) const {
 }
 
 int DirectoryRecord::count_added_hosts() const {
-  const TouchTimes before = read_touch_times(folder_of_added_);
+  const auto before = read_signs(folder_of_added_);
   if (before.empty()) return 0;
   std::this_thread::sleep_for(time_to_see_a_touch);
-  const auto was_touched = [&](const TouchTimes::value_type& now) {
-    return !before.contains(now.first) || before.at(now.first) != now.second;
+  const auto is_alive = [&](const auto& host) {
+    const auto& [name, now] = host;
+    return now.is_locked || !before.contains(name) || before.at(name).touched_at != now.touched_at;
   };
-  return static_cast<int>(std::ranges::count_if(read_touch_times(folder_of_added_), was_touched));
+  return static_cast<int>(std::ranges::count_if(read_signs(folder_of_added_), is_alive));
 }
 
 }  // namespace relay::bootstrap

@@ -28,7 +28,8 @@ class DirectoryRecord {
   void write() const;
 
   /// For a host that has been added to the job, and so is none of its --nodes. From now until this
-  /// process ends, a thread keeps touching a file beside the record. It throws Error if it can't.
+  /// process ends, a thread locks a file beside the record, and keeps touching it. It throws Error
+  /// if it can't.
   void show_life(int node_rank) const;
   /// How many do so. If any ever has, this takes a few seconds. It throws Error if it can't tell.
   int count_added_hosts() const;

@@ -62,6 +62,12 @@ class Slices(unittest.TestCase):
         self.check(results[0], long + self.many + short, 60)
         self.assertTrue(results[0].stdout == results[1].stdout)
 
+    def test_a_line_may_span_many_slices(self):
+        reads = ["".join(random.Random(size).choices("ACGT", k=size)) for size in (2_500_000, 9, 600_000)]
+        text = fasta(reads, width=10**9)
+        self.check(self.attempt({"a.fa": text}, 500), reads, 2)
+        self.check(self.attempt({"a.gz": gzip.compress(text, 1)}, 1), reads, 2)
+
     def test_one_gzipped_file_is_cut(self):
         self.check(self.attempt({"a.gz": self.gzipped}, 1), self.many, 4)
 

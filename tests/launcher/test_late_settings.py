@@ -43,6 +43,13 @@ class LateSettings(GatedTest):
         self.assert_ends(6)
         self.assertIn("RELAY_COPIES=3, but follows the running job, which has 1", self.log)
 
+    def test_it_takes_the_jobs_waits_unless_it_has_its_own(self):
+        self.settings = {"RELAY_NOTICE_WAIT_S": "0", "RELAY_COMMIT_INTERVAL_S": "3000",
+                         "RELAY_REPLACEMENT_WAIT_S": "0"}
+        self.start_job(2, **self.settings)
+        self.join(2, RELAY_COMMIT_INTERVAL_S="2000")
+        self.assert_applies_with(2, self.settings | {"RELAY_COMMIT_INTERVAL_S": "2000"})
+
     def test_a_new_host_drops_those_that_the_job_lacks(self):
         self.start_job(2)
         self.join(2, **self.settings)

@@ -87,6 +87,28 @@ class Searching(SiteTest):
         self.assert_one_job([self.start(*on_host(host), *BRIEFLY, PMI_RANK=str(rank), PMI_SIZE="3",
                                         **JOB) for rank, host in enumerate(HOSTS)])
 
+    def without_ipv4(self):
+        name_first_host("10.1.0.1", "fd00:77::1")
+        for host in HOSTS[1:]:
+            shell(f"ip -n {host} route add unreachable 10.1.0.1/32")
+            self.addCleanup(shell, f"ip -n {host} route del unreachable 10.1.0.1/32")
+
+    def test_the_others_may_reach_it_only_by_ipv6(self):
+        self.without_ipv4()
+        self.assert_one_job([self.launch(node) for node in range(3)])
+
+    def test_and_so_may_a_host_that_joins(self):
+        self.without_ipv4()
+        events = self.home / "events"
+        puppet = ["sh", "-c", 'exec "$0" . >>events', BIN / "launcher-puppet"]
+        for node in range(3):
+            self.start(*on_host(HOSTS[node]), *launcher(node), "--join-port", 7001, *puppet, **JOB)
+        wait_until(lambda: events.exists() and events.read_text().count("must_apply") == 3, "it runs")
+        for node, port in [(3, 7000), (4, 7001)]:
+            self.start(*on_host(HOSTS[1]), "relay", "run", "-n", 1, "--nodes", 3, "--node-rank", node,
+                       "--join", f"node1:{port}", *puppet, **JOB)
+        wait_until(lambda: events.read_text().count('"must_apply":true') == 2, "both have applied")
+
     def test_a_timeout_names_every_address(self):
         name_first_host(self.EVERYWHERE, "10.1.0.1")
         run = self.launch(1, "--startup-timeout", 2).finish()

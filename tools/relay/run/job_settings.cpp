@@ -16,6 +16,8 @@ struct Setting {
   const char* variable;
   /// All hosts have one or none, but each may have mounted the folder in a place of its own.
   bool is_path = false;
+  /// The job's counts only for a host that has none.
+  bool is_for_each_host = false;
 };
 
 constexpr auto settings = std::to_array<Setting>({
@@ -36,13 +38,19 @@ constexpr auto settings = std::to_array<Setting>({
     {"RELAY_TIMEOUT_S"},
     {"RELAY_SHORT_TIMEOUT_S"},
     {"RELAY_PAUSE_LIMIT_S"},
+    // Hosts may differ in these, as when some get less time to leave than others.
+    {.variable = "RELAY_NOTICE_WAIT_S", .is_for_each_host = true},
+    {.variable = "RELAY_COMMIT_INTERVAL_S", .is_for_each_host = true},
+    {.variable = "RELAY_REPLACEMENT_WAIT_S", .is_for_each_host = true},
     // A newcomer may be the one to open the directory.
     {"RELAY_RESUME"},
 });
 
 void adopt(const Setting& setting, const std::string& value) {
   const auto own = os::text_from_environment(setting.variable);
-  if (own == value || (own && setting.is_path && !value.empty())) return;
+  if (own == value || (own && setting.is_for_each_host) ||
+      (own && setting.is_path && !value.empty()))
+    return;
   if (own) {
     os::write_log_line(concat(os::host_name(), " was given ", setting.variable, '=', *own,
                               ", but follows the running job, which has ",
