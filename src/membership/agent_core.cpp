@@ -140,12 +140,13 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     watch_for_pauses(now);
     evictor_.make_requests(now);
     drain_.step(now);
+    dead_paths_.step(now);
     admissions_.announce_applicants(now);
     // Nobody needs to know of them until there is a regroup.
     if (Report& report = membership_->own_report(); report.cause) {
       report.spare_nodes = processes_.spare_nodes();
       report.holds_nothing = processes_.hold_nothing();
-      if (membership_->known().is_end_of_a_dead_link()) describe_this_end(report);
+      if (membership_->known().is_end_of_a_dead_link()) report.partners = processes_.partners();
       report.misfit = std::max(report.misfit, processes_.misfit());
       report.applicants = processes_.applicants();
       report.expects_applicant = expects_applicant_ && !drain_.has_notice();
@@ -172,13 +173,6 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
   return processes_.take_notices();
 }
 
-void AgentCore::describe_this_end(Report& report) const {
-  report.partners = processes_.partners();
-  for (int agent = 0; agent < electorate().size(); ++agent) {
-    if (mesh_.is_detoured(electorate().id_of(agent))) report.detoured.insert(agent);
-  }
-}
-
 Time AgentCore::deadline() const {
   const Time of_mesh = mesh_.deadline();
   if (leaving_.has_begun()) return std::min(of_mesh, leaving_.deadline());
@@ -191,6 +185,8 @@ void AgentCore::hear(AgentId from, const PeerMessage& message, Time now) {
   const PeerMessage::Body& body = message.body;
   if (std::holds_alternative<Ping>(body)) lineage_.send(from, Pong{}, now);
   if (leaving_.has_begun()) return leaving_.hear(message);
+  if (const auto* const links = std::get_if<CarriedLinks>(&body))
+    return dead_paths_.hear(from, *links);
   if (std::holds_alternative<Pong>(body)) third_release_.note_pong(from);
   if (is_from_a_rival(from, message)) return give_up({electorate().number_of(from).value()});
   if (!roster() || message.generation > roster()->generation)
@@ -286,6 +282,7 @@ void AgentCore::repeat_to(AgentId peer, Time now) {
   if (leaving_.has_begun()) return;
   lineage_.send(peer, Pong{}, now);
   admissions_.repeat_to(peer, now);
+  dead_paths_.repeat_to(peer, now);
 
   const std::optional<int> agent = electorate().number_of(peer);
   if (!agent || !membership_) return;
@@ -298,6 +295,7 @@ void AgentCore::repeat_to(AgentId peer, Time now) {
 void AgentCore::succeed(Succession succession, Time now) {
   admissions_.pass_on(succession, now);
   if (!succession.minority.empty()) lineage_.note_secession(succession);
+  if (membership_ && succession.taken_along.contains(membership_->self())) drain_.take_along(now);
   Roster next = roster()->after(succession);
   enter(std::move(next), now, std::move(succession));
 }
@@ -350,6 +348,7 @@ void AgentCore::close_generation(const LocalProcesses::RanksByIncarnation& stayi
   processes_.close_generation(staying);
   slow_hosts_.close_generation();
   drain_.close_generation();
+  dead_paths_.close_generation();
   queues_.close_generation();
   pauses_.reset();
   membership_.reset();

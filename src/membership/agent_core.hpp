@@ -6,6 +6,7 @@
 #pragma once
 
 #include "membership/admissions.hpp"
+#include "membership/dead_path_watch.hpp"
 #include "membership/evictor.hpp"
 #include "membership/leaving.hpp"
 #include "membership/pause_monitor.hpp"
@@ -24,10 +25,7 @@ class AgentCore {
             QueueGauge is_queue_full = {}, const TrafficLimits& limits = {});
 
   void set_seater(Lineage::Seater seater) { lineage_.set_seater(std::move(seater)); }
-  /// It gives the pairs of hosts whose processes' links this host has carried since a time.
-  void set_bridge_gauge(std::function<detour::Paths(Time since)> gauge) {
-    bridge_gauge_ = std::move(gauge);
-  }
+  void set_bridge_gauge(DeadPathWatch::Gauge gauge) { dead_paths_.set_gauge(std::move(gauge)); }
 
   /// The others' addresses are known before the roster is. A job forms only once any two are
   /// connected, directly or by a third, or an agent that was paused before it could be called would
@@ -97,8 +95,6 @@ class AgentCore {
   void take_order(const LocalProcess& process, const Order& order, Time now);
   void hear_of_a_link(Rank rank, const FromProcess& message, Time now);
   void report_dead_link(Rank rank, const DeadLink& link);
-  /// For the choice between the ends of a dead link.
-  void describe_this_end(Report& report) const;
   void watch_for_pauses(Time now);
 
   void hear(AgentId from, const PeerMessage& message, Time now);
@@ -121,7 +117,6 @@ class AgentCore {
   LocalProcesses processes_{membership_};
   AgentContext context_{mesh_, lineage_, processes_, membership_};
 
-  std::function<detour::Paths(Time since)> bridge_gauge_;
   Timeouts timeouts_;
   int most_to_broadcast_;
   bool has_own_timeouts_ = false;
@@ -129,6 +124,7 @@ class AgentCore {
 
   Leaving leaving_{context_};
   ThirdRelease third_release_{context_};
+  DeadPathWatch dead_paths_{context_};
   Admissions admissions_{context_};
   Drain drain_{context_, admissions_};
   Evictor evictor_{context_};

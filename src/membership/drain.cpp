@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/bridges.hpp"
 #include "os/log.hpp"
 #include "os/text.hpp"
 
@@ -19,8 +20,6 @@ constexpr Duration longest_trial = 10s;
 constexpr Duration trial_of_a_slow_heir = 4s;
 /// For another leaver to go first. That one may have given up, and still have notice.
 constexpr Duration longest_wait_as_a_bridge = 20s;
-/// The ends of a path that is still dead use their route twice a second.
-constexpr Duration life_of_an_idle_route = 3s;
 constexpr Duration time_between_queries = 1s;
 constexpr Duration time_between_looks_for_a_commit = 10ms;
 constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
@@ -33,6 +32,11 @@ void Drain::give_notice(Time now) {
   companions_.clear();
 }
 
+void Drain::take_along(Time now) {
+  notice_at_ = std::min(notice_at_, now);
+  is_taken_along_ = true;
+}
+
 std::optional<std::string> Drain::objection_to_order(const std::set<AgentId>& companions,
                                                      Time now) const {
   const auto regroups = [](const auto& entry) {
@@ -42,35 +46,26 @@ std::optional<std::string> Drain::objection_to_order(const std::set<AgentId>& co
   if (std::ranges::none_of(context_.processes, regroups))
     return "the program has no Checkpoints and is not in run_with_recovery(), so the job would end";
   if (!has_heir(companions, now)) return lack_of_an_heir;
-  return objection_as_a_bridge(companions, now);
+  return objection_as_a_bridge(companions);
 }
 
-std::optional<std::string> Drain::objection_as_a_bridge(const std::set<AgentId>& companions,
-                                                        Time now) const {
-  const detour::Paths dead = context_.mesh.paths_served(now - life_of_an_idle_route);
-  if (dead.empty()) return std::nullopt;
-  const Electorate& electorate = context_.electorate();
-  const Findings& known = context_.membership->known();
-  std::set<AgentId> staying;
+std::optional<std::string> Drain::objection_as_a_bridge(const std::set<AgentId>& companions) const {
+  const Membership& membership = *context_.membership;
+  const Findings& known = membership.known();
+  AgentSet leavers;
+  leavers.insert(known.self);
+  AgentSet staying;
+  AgentSet late;
   for (const int agent : known.possible_heirs().ranks()) {
-    const AgentId id = electorate.id_of(agent);
-    if (!known.reports[agent].has_notice && !companions.contains(id)) staying.insert(id);
+    const Report& report = known.reports[agent];
+    if (companions.contains(context_.electorate().id_of(agent))) {
+      leavers.insert(agent);
+    } else if (!report.has_notice && !report.news.is_only_of_leavers()) {
+      staying.insert(agent);
+    }
+    if (membership.status_of(agent).is_late) late.insert(agent);
   }
-  for (const auto& path : dead) {
-    const auto could_bridge = [&](AgentId third) {
-      return !dead.contains({path.first, third}) && !dead.contains({third, path.second});
-    };
-    if (!staying.contains(path.first) || !staying.contains(path.second) ||
-        std::ranges::any_of(staying, could_bridge))
-      continue;
-    const auto name = [&](AgentId end) {
-      return name_ranks(context_.roster(), electorate.ranks_of(*electorate.number_of(end)).ranks());
-    };
-    return concat(name(path.first), " and ", name(path.second),
-                  " reach each other only through this host. Mend their path, or drain one of "
-                  "them first");
-  }
-  return std::nullopt;
+  return objection_to_parting(leavers, staying, known, late);
 }
 
 std::optional<std::string> Drain::order(Time now, const std::vector<AgentId>& companions) {
@@ -192,6 +187,16 @@ bool Drain::bridges_for_a_leaver(Time now) {
          !next_look_.has_come(notice_at_ + longest_wait_as_a_bridge, now);
 }
 
+bool Drain::sits_out_the_hand_over(Time now) {
+  const auto is_regrouping = [](const auto& entry) {
+    return entry.second.is_member() && entry.second.flags().is_regrouping;
+  };
+  return !is_taken_along_ && context_.roster().begins_with_hand_over &&
+         !context_.membership->own_report().cause &&
+         std::ranges::any_of(context_.processes, is_regrouping) &&
+         !next_look_.has_come(notice_at_ + longest_wait_as_a_bridge, now);
+}
+
 void Drain::give_up(const std::string& why) {
   notice_due_ = trial_due_ = query_due_ = never;
   is_slow_ = false;
@@ -202,7 +207,7 @@ void Drain::give_up(const std::string& why) {
   notice_at_ = never;
   failed_tries_ = 0;
   tried_.clear();
-  has_overlong_trial_ = was_on_trial_ = false;
+  has_overlong_trial_ = was_on_trial_ = is_taken_along_ = false;
   Report& report = context_.membership->own_report();
   report.has_notice = report.may_stay = false;
   keep_applicants_out();
@@ -252,10 +257,13 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
   // Misfits go first. They can't stay for a trial of the heirs, and would cut this host's short.
   const std::optional<Ruling>& ruling = context_.membership->ruling();
   if (ruling && !ruling->sent_away.empty() && !is_misfit_) return tell_processes(false);
-  if (const auto objection = must_go_ ? std::nullopt : objection_as_a_bridge(companions_, now))
-    return give_up(*objection);
-  const bool may_go = has_heir(companions_, now) && !bridges_for_a_leaver(now);
-  if (awaits_commit(now)) return tell_processes(is_gathered && may_go, /*at_commit=*/true);
+  const std::optional<std::string> as_a_bridge = objection_as_a_bridge(companions_);
+  if (as_a_bridge && !must_go_ && !is_taken_along_) return give_up(*as_a_bridge);
+  const bool may_go = has_heir(companions_, now) && !bridges_for_a_leaver(now) &&
+                      !(as_a_bridge && sits_out_the_hand_over(now));
+  // Only a regroup can take along those that it would strand.
+  if (!as_a_bridge && !is_taken_along_ && awaits_commit(now))
+    return tell_processes(is_gathered && may_go, /*at_commit=*/true);
   // One that must go waits for the others to call off their orders.
   if (!has_heir(companions_, now, /*counts_those_that_may_stay=*/must_go_)) {
     have_heirs_ended_ = std::ranges::any_of(
@@ -269,7 +277,8 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
   const auto was_told = [](auto& entry) {
     return entry.second.is_member() && entry.second.flags().has_notice;
   };
-  const bool is_due = report.cause || now >= notice_at_ + time_to_gather_notices ||
+  const bool is_due = report.cause || is_taken_along_ ||
+                      now >= notice_at_ + time_to_gather_notices ||
                       std::ranges::any_of(context_.processes, was_told);
   const bool is_leaving = is_due && may_go;
   tell_processes(is_leaving);

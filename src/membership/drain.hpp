@@ -18,6 +18,8 @@ class Drain {
 
   /// The host goes in any case, as for SIGTERM.
   void give_notice(Time now);
+  /// A bridge that must go would strand it. It joins the hand-over that is about to begin.
+  void take_along(Time now);
   /// The host goes only if it can hand over, to others than its `companions`. Returns why not, if
   /// that is plain already.
   std::optional<std::string> order(Time now, const std::vector<AgentId>& companions = {});
@@ -34,6 +36,7 @@ class Drain {
   /// It has notice and no member left, so nothing will keep it in the job.
   bool is_over() const { return has_notice() && !context_.processes.has_member(); }
   bool was_sent_away() const { return is_misfit_; }
+  bool is_taken_along() const { return is_taken_along_; }
   /// It has not given up, or only because the end of the others' work has left it no heir.
   bool may_have_outlasted_the_job() const { return !failure_ || have_heirs_ended_; }
   /// Set once a host that must go has given up handing over: why.
@@ -56,11 +59,13 @@ class Drain {
   /// Whether another host could take over that has no notice, or else one that `may_stay`.
   bool has_heir(const std::set<AgentId>& companions, Time now,
                 bool counts_those_that_may_stay = false) const;
-  /// Set if two hosts that stay have a dead path, and no other that stays is left to bridge it.
-  std::optional<std::string> objection_as_a_bridge(const std::set<AgentId>& companions,
-                                                   Time now) const;
+  /// All `companions` come to the same, whichever of them is the bridge.
+  std::optional<std::string> objection_as_a_bridge(const std::set<AgentId>& companions) const;
   /// Whether the heirs' quorum hangs on a farewell that only this host may be able to pass on.
   bool bridges_for_a_leaver(Time now);
+  /// For a bridge, until those that it would strand have notice too. Its own may have come too
+  /// late for the regroup to take them along.
+  bool sits_out_the_hand_over(Time now);
   bool may_try_heirs() const { return !is_misfit_ && (!must_go_ || !has_overlong_trial_); }
   /// Whether some host has had notice for so long that those of its group have theirs too.
   bool are_notices_gathered(Time now);
@@ -94,6 +99,7 @@ class Drain {
   bool must_go_ = false;
   /// It must go because a ruling has sent it away.
   bool is_misfit_ = false;
+  bool is_taken_along_ = false;
   std::set<AgentId> companions_;
   /// The processes that wait for an answer, by their orders' ids.
   std::map<std::uint64_t, std::uint64_t> orders_;

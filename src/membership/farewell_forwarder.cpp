@@ -47,7 +47,12 @@ void FarewellForwarder::begin(Farewell& own, Time now) {
 
   AgentSet self;
   self.insert(known.self);
-  if (!electorate.is_quorum(staying, self)) own.stays_for = others;
+  const auto has_dead_path = [&](int leaver) {
+    return known.carried.contains(leaver) &&
+           known.carried.at(leaver) - staying != known.carried.at(leaver);
+  };
+  if (!electorate.is_quorum(staying, self) || std::ranges::any_of(others.ranks(), has_dead_path))
+    own.stays_for = others;
   const wire::Bytes farewell = context_.lineage.encode(own);
   for (const int agent : others.ranks())
     context_.mesh.send_to_the_gone(electorate.id_of(agent), farewell, now);

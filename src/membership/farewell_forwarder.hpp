@@ -1,8 +1,7 @@
 // A host that has handed over serves as a third until the other leavers have said farewell, and
-// passes those farewells on, if the rest need them for a quorum. It may be the only bridge of
-// another's dead path, whether or not anybody has noticed that path yet. third_release.hpp lets it
-// go sooner.
-// See journal/2200-leavers-pass-on-farewells.md.
+// passes those farewells on, if it bridges for them or the rest need them for a quorum. It may be
+// the only bridge of another's dead path, whether or not anybody has noticed that path yet.
+// third_release.hpp lets it go sooner. See journal/2200-leavers-pass-on-farewells.md.
 #pragma once
 
 #include <set>

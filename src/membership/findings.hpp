@@ -53,6 +53,8 @@ struct Findings {
   ReportTable reports;
   std::vector<Time> heard_at;
   Report own;
+  /// The dead paths that this agent bridges itself, in both directions.
+  DeadLinks carried;
   /// Those that have timed out here, which are reported together once there are no doubts.
   AgentSet timed_out;
   LaterSilences later_silences;

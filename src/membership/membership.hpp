@@ -42,6 +42,7 @@ class Membership {
 
   /// For the agent to add what it knows of its own processes. step() sends what has changed.
   Report& own_report() { return known_.own; }
+  void set_carried_paths(DeadLinks paths) { known_.carried = std::move(paths); }
   const Findings& known() const { return known_; }
   Complaints& complaints() { return complaints_; }
   /// One that is not well formed is ignored.

@@ -116,7 +116,7 @@ struct Report {
   /// The agents of its members' Partners. Only an end of a dead link tells, since reports that are
   /// alike travel as one. Empty if any agent may be among them.
   AgentSet partners;
-  /// Those to which such an end has needed a third.
+  /// Those to which it or its processes need a third. Only once any host has notice, or has failed.
   AgentSet detoured;
   /// The most of any of its members.
   Misfit misfit = Misfit::nothing;
@@ -322,7 +322,7 @@ struct PeerMessage {
                    OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
                    QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow, Parcel,
                    SightingQuery, Sightings, RelayRequest, RelayReceipt, DecisionQuery, NoDecision,
-                   ForwardedFarewell, ThirdNotNeeded>;
+                   ForwardedFarewell, ThirdNotNeeded, CarriedLinks>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "membership/bridges.hpp"
+
 namespace relay {
 
 namespace {
@@ -24,6 +26,20 @@ int room_for_new_hosts(const Findings& known, const Roster& next) {
   const bool wins_a_tie = lowest_holder && next.members.front().launch_rank == *lowest_holder;
   // A job of one host can grow in no other way, and the Electorate lets that host win the tie.
   return std::max(holders - (wins_a_tie ? 0 : 1), 1) - newcomers;
+}
+
+/// A host that may stay calls its own order off, if it is needed as a bridge.
+AgentSet stranded_by_the_hand_over(const Findings& known, const Succession& succession) {
+  if (!succession.news.asks_for_hand_over) return {};
+  AgentSet leavers;
+  AgentSet staying;
+  for (const int agent : (known.staying - known.to_remove).ranks()) {
+    if (succession.lost.includes(known.electorate.ranks_of(agent))) continue;
+    const Report& report = known.report_of(agent);
+    const bool is_leaving = report.has_notice || report.news.is_only_of_leavers();
+    (is_leaving && !report.may_stay ? leavers : staying).insert(agent);
+  }
+  return leavers.empty() ? AgentSet{} : hosts_to_take_along(leavers, staying, known);
 }
 
 /// Whether a host with notice could hand over once the regroup has ended. It may soon be killed.
@@ -110,6 +126,7 @@ Succession draw_succession(const Findings& known, const Wishes& wishes, const Ru
     const std::vector<Member>& applicants = known.reports[agent].applicants;
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
+  succession.taken_along = stranded_by_the_hand_over(known, succession);
   // A newcomer would be left to begin the job again.
   if (succession.news.ends_the_job()) succession.applicants.clear();
   if (model == nullptr) model = &ruling;

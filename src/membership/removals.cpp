@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "membership/bridges.hpp"
 #include "os/text.hpp"
 #include "roster/loss_budget.hpp"
 
@@ -13,6 +14,7 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
   const AgentSet rest = electorate.everyone() - agents - doubtful;
   RankSet lost = known.lost | electorate.ranks_of(agents | doubtful);
   RankSet holders;
+  AgentSet staying;
   bool has_heir = false;
   for (const int agent : rest.ranks()) {
     const Report& report = known.report_of(agent);
@@ -21,8 +23,9 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
     if (!report.holds_nothing) holders.merge(running);
     // Each is a floor.
     spare_nodes = std::max(spare_nodes, report.spare_nodes);
-    has_heir |=
-        (!report.has_notice || report.may_stay) && (!running.empty() || !report.applicants.empty());
+    if (running.empty() && report.applicants.empty()) continue;
+    has_heir |= !report.has_notice || report.may_stay;
+    if (!report.has_notice) staying.insert(agent);
   }
   // The processes have yet to count those that only keep their seats.
   if (known.roster.interim && spare_nodes != RecoveryFlags::any_number) spare_nodes = 0;
@@ -37,7 +40,7 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
   if (!is_within_budget(known.roster, lost, holders, spare_nodes))
     return without_them("the last commit could be lost");
   if (!has_heir) return without_them("no host would stay to take over from those with notice");
-  return std::nullopt;
+  return objection_to_parting(agents, staying, known);
 }
 
 AgentSet grant_removals(const Findings& known, const AgentSet& named, const AgentSet& unheard) {

@@ -110,10 +110,12 @@ struct Succession {
   bool is_orderly = false;
   /// The agents that go on request, by this decision or by the ruling.
   AgentSet removed;
+  /// The leavers would strand these, so they hand over and leave too.
+  AgentSet taken_along{};
 
   static auto fields(auto& self) {
     return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
-                    self.news, self.is_orderly, self.removed);
+                    self.news, self.is_orderly, self.removed, self.taken_along);
   }
 };
 

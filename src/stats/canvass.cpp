@@ -6,6 +6,7 @@
 #include <list>
 
 #include "channel/channel.hpp"
+#include "channel/detour.hpp"
 #include "os/sweep.hpp"
 
 namespace relay::insight {
@@ -16,6 +17,9 @@ constexpr std::size_t calls_per_batch = 32;
 /// A process that is swamped with callers drops some, and they should call again.
 constexpr Duration redial_interval = 100ms;
 constexpr std::chrono::seconds probe_interval = 1s;
+/// For the direct call, and then for each third, before the next is tried beside it.
+constexpr Duration head_start = 300ms;
+constexpr std::size_t most_detours = 3;
 
 std::size_t most_calls_at_once() {
   return static_cast<std::size_t>(std::clamp(::sysconf(_SC_OPEN_MAX) / 4, 1L, 4096L));
@@ -24,9 +28,10 @@ std::size_t most_calls_at_once() {
 class Canvass {
  public:
   Canvass(const Secret& secret, std::span<const Addressee> addressees, const Question& question,
-          const ReplyHandler& on_reply)
+          const ReplyHandler& on_reply, std::span<const Addressee> thirds)
       : secret_(secret),
         addressees_(addressees),
+        thirds_(thirds),
         question_(wire::encode(question)),
         on_reply_(on_reply),
         responses_(addressees.size(), Response::unreachable) {}
@@ -52,13 +57,39 @@ class Canvass {
     Time limit;
     Time dialled{};
     std::unique_ptr<Channel> channel;
+    /// Until some kernel has taken the call.
+    std::list<DetourCall> detours{};
+    std::size_t thirds_tried = 0;
+    Time next_third = never;
   };
 
   void dial(Call& call) {
     const Addressee& addressee = addressees_[call.index];
+    ask(call, Channel::dial(poller_, addressee.address, secret_,
+                            {addressee.purpose, addressee.incarnation}));
+    call.next_third = std::min(call.next_third, call.dialled + head_start);
+  }
+
+  void try_thirds(Call& call, Time now) {
+    const Addressee& addressee = addressees_[call.index];
+    if (now >= call.next_third && !thirds_.empty()) {
+      const Addressee& third = thirds_[call.thirds_tried++ % thirds_.size()];
+      if (call.detours.size() == most_detours) call.detours.pop_front();
+      call.detours.emplace_back(poller_, secret_, third.address, third.incarnation,
+                                DetourRequest{addressee.incarnation});
+      call.next_third = now + head_start;
+    }
+    for (DetourCall& detour : call.detours) {
+      if (detour.step() != DetourCall::State::bridged) continue;
+      ask(call, Channel::dial(poller_, std::move(detour).take(), addressee.address, secret_,
+                              {addressee.purpose, addressee.incarnation}));
+      return call.detours.clear();
+    }
+  }
+
+  void ask(Call& call, std::unique_ptr<Channel> channel) {
     call.dialled = Clock::now();
-    call.channel = Channel::dial(poller_, addressee.address, secret_,
-                                 {addressee.purpose, addressee.incarnation});
+    call.channel = std::move(channel);
     // Thousands of orderly closes would each hold a port for a minute.
     call.channel->socket().reset_on_close();
     // The callee speaks first, and one that dies as it is called may send no reset.
@@ -79,7 +110,12 @@ class Canvass {
       response = Response::gone;
       return true;
     }
-    if (state == State::greeting || state == State::open) response = Response::silent;
+    if (state == State::greeting || state == State::open) {
+      response = Response::silent;
+      call.detours.clear();
+    } else {
+      try_thirds(call, now);
+    }
     if (now >= call.limit) return true;
     if (call.channel->is_closed() && now >= call.dialled + redial_interval) dial(call);
     return false;
@@ -87,6 +123,7 @@ class Canvass {
 
   const Secret& secret_;
   std::span<const Addressee> addressees_;
+  std::span<const Addressee> thirds_;
   wire::Bytes question_;
   const ReplyHandler& on_reply_;
   os::Poller poller_;
@@ -99,8 +136,8 @@ class Canvass {
 
 std::vector<Response> canvass(const Secret& secret, std::span<const Addressee> addressees,
                               const Question& question, Duration patience,
-                              const ReplyHandler& on_reply) {
-  return Canvass{secret, addressees, question, on_reply}.run(patience);
+                              const ReplyHandler& on_reply, std::span<const Addressee> thirds) {
+  return Canvass{secret, addressees, question, on_reply, thirds}.run(patience);
 }
 
 }  // namespace relay::insight

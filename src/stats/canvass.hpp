@@ -28,9 +28,10 @@ enum class Response : std::uint8_t {
 /// Takes the addressee's position and its reply. Returns whether to go on.
 using ReplyHandler = std::function<bool(std::size_t index, Reply reply)>;
 
-/// Returns how each responded, once all have replied, are gone or have had `patience`.
+/// Returns how each responded, once all have replied, are gone or have had `patience`. One that
+/// does not take a direct call is called through each of the `thirds` in turn, which are agents.
 std::vector<Response> canvass(const Secret& secret, std::span<const Addressee> addressees,
                               const Question& question, Duration patience,
-                              const ReplyHandler& on_reply);
+                              const ReplyHandler& on_reply, std::span<const Addressee> thirds = {});
 
 }  // namespace relay::insight

@@ -6,7 +6,7 @@ import signal
 import time
 import unittest
 
-from gated import EACH, GatedTest, address, needs_namespaces
+from gated import EACH, WAITS_FOR_A_COMMIT, GatedTest, address, needs_namespaces
 from harness import RELAY, SECRET, TIME_TO_APPLY_S
 from programs import clean_environment, finish, new_job, run, started, wait_until
 
@@ -51,6 +51,58 @@ class DeadPaths(GatedTest):
         self.assertIn("reach each other only through this host", result.stderr)
         self.release()
         self.assert_ends(8)
+
+    def start_with_two_thirds(self):
+        """Only hosts 0 and 1 bridge the paths from 4 to 2 and 3."""
+        self.make_machines(5)
+        self.cut((4, 2), (4, 3))
+        self.start_job(5, "--timeout", 6)
+
+    def test_two_thirds_are_not_drained_together_nor_evicted(self):
+        self.start_with_two_thirds()
+        for verb in ["drain", "evict"]:
+            result = self.give_order(verb, [0, 1], through=2, force=verb == "evict")
+            self.assertEqual(result.returncode, 1)
+            self.assertIn("reach each other only through these hosts", result.stderr)
+        self.release()
+        self.assert_ends(10)
+
+    def test_nor_one_once_the_other_has_been_killed(self):
+        self.start_with_two_thirds()
+        self.crash([1])
+        self.await_failure()
+        result = self.give_order("drain", [0])
+        self.assertIn("reach each other only through this host", result.stderr)
+        self.release()
+        self.assert_ends(8, failing=[1])
+
+    def test_thirds_that_call_leave_take_the_smaller_side_along(self):
+        self.start_with_two_thirds()
+        for rank in range(2 * EACH):
+            (self.folder / f"leave-{rank}").touch()
+        self.send(signal.SIGTERM, [3])
+        self.await_failure()
+        self.release()
+        self.assert_ends(2)
+
+    def test_sigterm_at_the_only_third_costs_no_commit(self):
+        self.make_machines(4)
+        self.cut((1, 2), (1, 3), (2, 3))
+        self.start_job(4, "--timeout", 6, **WAITS_FOR_A_COMMIT)
+        self.send(signal.SIGTERM, [0])
+        self.await_failure()
+        self.release()
+        self.assert_ends(2)
+
+    def test_an_end_is_drained_from_the_other(self):
+        self.make_machines(3)
+        self.cut((1, 2))
+        self.start_job(3, "--timeout", 6)
+        with started(self.order_command("drain", [2], 1), env=clean_environment()) as drain:
+            self.await_failure()
+            self.release()
+            self.assertEqual(finish(drain).returncode, 0)
+        self.assert_ends(4)
 
     def test_either_of_two_thirds_is(self):
         self.make_machines(4)

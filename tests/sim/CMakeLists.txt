@@ -276,8 +276,10 @@ foreach(story thirds-come-and-go every-third-is-paused no-third-reaches-both cra
 endforeach()
 add_sim_test(leaver-bridges-for-a-leaver sim --seed 1 --runs 300 --story leaver-bridges-for-a-leaver --state)
 add_sim_test(leavers-beside-a-dead-path sim --seed 1 --runs 500 --story leavers-beside-a-dead-path --state)
+add_sim_test(the-bridges-must-go sim --seed 1 --runs 300 --story the-bridges-must-go --state)
 # The checkers excuse a refusal behind a path that nobody bridges any more.
-set_tests_properties(sim.leaver-bridges-for-a-leaver sim.leavers-beside-a-dead-path PROPERTIES
+set_tests_properties(sim.leaver-bridges-for-a-leaver sim.leavers-beside-a-dead-path
+                     sim.the-bridges-must-go PROPERTIES
                      PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 refused")
 add_sim_test(leavers-among-lost-packets sim --seed 1 --runs 1200 --story leavers-among-lost-packets --state)
 add_sim_test(short-timeout-beside-a-paused-third sim

@@ -108,6 +108,8 @@ void Agent::step() {
   std::vector<AgentCore::Notice> notices = core_->step(now);
   follow_roster();
   keep_record();
+  if (core_->drain().is_taken_along() && !std::exchange(body_.has_notice, true))
+    note_being_taken_along();
   if (record_ != nullptr && record_->halted_at != never && !cohort_->messages_until_alarm)
     cohort_->messages_until_alarm = messages_before;
   if (!body_.thread.is_running()) {
@@ -135,6 +137,13 @@ void Agent::step() {
   const bool awaits_children = processes_left_ > 0 && !body_.must_leave;
   if (core_->has_left() && !awaits_children) return end(FakeNetwork::Parting::close, {});
   body_.thread.wake_by(core_->deadline());
+}
+
+void Agent::note_being_taken_along() {
+  stage_.trace("agent {} is taken along", body_.id);
+  if (std::ranges::all_of(stage_.scenario.faults,
+                          [](const Fault& fault) { return fault.side_of_host.empty(); }))
+    stage_.report("Accuracy", "agent {} is taken along, though no path has failed", body_.id);
 }
 
 void Agent::follow_roster() {

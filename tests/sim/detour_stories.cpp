@@ -182,6 +182,27 @@ Scenario leavers_among_lost_packets(std::uint64_t seed) {
   return scenario;
 }
 
+/// Some hosts reach the rest only through one or two, which get notice or call leave().
+Scenario the_bridges_must_go(std::uint64_t seed) {
+  Random random{seed + 1};
+  Scenario scenario = long_job_on(random.between(4, 7), seed);
+  const std::vector<int> hosts = shuffled_hosts(scenario.host_count, random);
+  const int bridges = random.between(1, 2);
+  const bool is_a_star = random.one_in(3);
+  const int edge = random.between(bridges + 1, scenario.host_count - 1);
+  for (int one = bridges; one < scenario.host_count; ++one) {
+    for (int other = one + 1; other < scenario.host_count; ++other) {
+      if (is_a_star || (one < edge && other >= edge))
+        scenario.faults.push_back(dead_path(scenario, hosts[one], hosts[other], random));
+    }
+  }
+  for (const int bridge : std::span{hosts}.first(bridges)) {
+    scenario.faults.push_back(later(random.pick({Kind::notice, Kind::hand_over}), bridge,
+                                    2 * timeout + random.skewed_up_to(timeout)));
+  }
+  return scenario;
+}
+
 /// With a short timeout, the only third of a dead path sleeps for longer than that, and wakes.
 Scenario short_timeout_beside_a_paused_third(std::uint64_t seed) {
   Random random{seed + 1};
@@ -207,6 +228,7 @@ std::map<std::string, Story> detour_stories() {
           {"leaver-bridges-for-a-leaver", leaver_bridges_for_a_leaver},
           {"leavers-beside-a-dead-path", leavers_beside_a_dead_path},
           {"leavers-among-lost-packets", leavers_among_lost_packets},
+          {"the-bridges-must-go", the_bridges_must_go},
           {"short-timeout-beside-a-paused-third", short_timeout_beside_a_paused_third}};
 }
 

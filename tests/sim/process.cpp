@@ -227,6 +227,8 @@ void Process::enter(Cohort& cohort) {
   has_told_partners_ = false;
   generation_ = std::make_unique<Generation>(*this, cohort);
   generation_->post.record().entered_at = stage_.now();
+  if (flags().has_notice && cohort.roster.begins_with_hand_over && phase_ == Phase::regrouping)
+    body_.must_leave = is_handing_over_ = true;
   flags().is_regrouping = is_handing_over_;
   flags().short_timeout = stage_.scenario.short_timeout;
   flags().spare_nodes = stage_.scenario.plant == Plant::reckless_budget

@@ -1,6 +1,7 @@
 #include "membership/detour/detour.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace relay::detour {
 namespace {
@@ -27,8 +28,17 @@ bool Detour::calls_for_a_third(const PeerStatus& direct) const {
 }
 
 void Detour::note_parcel(AgentId third, Time now) {
-  worked_at_[third] = troubled_at_ = now;
+  note_working_path(third, now);
+  troubled_at_ = now;
   has_had_parcel_ = true;
+}
+
+void Detour::note_working_path(AgentId third, Time time) {
+  const bool was_the_last = std::exchange(worked_at_[third], time) == last_worked_at_;
+  if (!was_the_last) return void(last_worked_at_ = std::max(last_worked_at_, time));
+  last_worked_at_ = time;
+  for (const auto& [other, its_time] : worked_at_)
+    last_worked_at_ = std::max(last_worked_at_, its_time);
 }
 
 void Detour::send(const wire::Bytes& message, Time now) {
@@ -40,7 +50,7 @@ bool Detour::hear(AgentId third, const Sighting& sighting, Time asked_at, Direct
                   Search& search, Time now) {
   const Time in_time_until = paths.in_time_until(third, asked_at);
   const Time seen_at = std::min(now, in_time_until);
-  if (sighting.worked_ms_ago) worked_at_[third] = seen_at - *sighting.worked_ms_ago * 1ms;
+  if (sighting.worked_ms_ago) note_working_path(third, seen_at - *sighting.worked_ms_ago * 1ms);
   if (sighting.detoured_ms_ago)
     alive_at_ = std::max(alive_at_, std::optional{seen_at - *sighting.detoured_ms_ago * 1ms});
   if (sighting.is_unsure || now > in_time_until) return false;
@@ -57,8 +67,7 @@ bool Detour::hear(AgentId third, const Sighting& sighting, Time asked_at, Direct
 }
 
 Time Detour::timeout_ends_at(Duration timeout, const Search& search, Time now) const {
-  Time end{};
-  for (const auto& [third, time] : worked_at_) end = std::max(end, time + timeout);
+  Time end = worked_at_.empty() ? Time{} : last_worked_at_ + timeout;
   if (alive_at_ && search.has_mute_third(peer_, now)) end = std::max(end, *alive_at_ + timeout);
   return end;
 }
@@ -73,10 +82,11 @@ bool Detour::review(const PeerStatus& direct, DirectPaths& paths, Search& search
   if (is_troubled(direct)) troubled_at_ = now;
   if (!is_troubled(direct)) lost_at_ = now;
 
-  const Time due = timeout_ends_at(paths.context.timing.timeout, search, now);
-  const bool was_due = is_due_;
-  is_due_ = !route_ && direct.is_unreachable() && now >= due;
-  if (!route_ && direct.is_unreachable() && !is_due_) paths.context.step_by(due);
+  const Time due = !route_ && direct.is_unreachable()
+                       ? timeout_ends_at(paths.context.timing.timeout, search, now)
+                       : never;
+  const bool was_due = std::exchange(is_due_, now >= due);
+  if (!is_due_) paths.context.step_by(due);
   if (!is_due_) {
     last_round_ = answered_round_ = never;
     is_ruled_out_ = false;

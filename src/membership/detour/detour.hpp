@@ -52,6 +52,7 @@ class Detour {
   bool is_troubled(const PeerStatus& direct) const {
     return !is_sound(direct) || (has_had_parcel_ && !direct.is_connected);
   }
+  void note_working_path(AgentId third, Time time);
   bool calls_for_a_third(const PeerStatus& direct) const;
   /// When the timeout is over, as far as thirds are concerned.
   Time timeout_ends_at(Duration timeout, const Search& search, Time now) const;
@@ -69,6 +70,8 @@ class Detour {
 
   /// When each third's path to the peer last worked, by its latest word.
   std::map<AgentId, Time> worked_at_;
+  /// The latest of those.
+  Time last_worked_at_{};
   bool is_due_ = false;
   /// The first round since then, and the first such that a third has answered in time. Later ones
   /// don't put off the verdict, or thirds that are always slow would for ever.

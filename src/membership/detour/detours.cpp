@@ -22,6 +22,14 @@ std::optional<AgentId> Detours::third_to(AgentId peer) const {
   return found == detours_.end() ? std::nullopt : found->second.third();
 }
 
+std::vector<AgentId> Detours::peers_that_need_thirds() const {
+  std::vector<AgentId> peers;
+  for (const auto& [id, detour] : detours_) {
+    if (detour.answered_at()) peers.push_back(id);
+  }
+  return peers;
+}
+
 void Detours::send(detector::Peer& peer, const wire::Bytes& message, Time now) {
   const AgentId id = peer.address().id;
   if (peer.status().is_gone) return;

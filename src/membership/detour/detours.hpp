@@ -25,6 +25,7 @@ class Detours {
   const PeerStatus& status_of(const detector::Peer& peer) const;
   void send(detector::Peer& peer, const wire::Bytes& message, Time now);
   std::optional<AgentId> third_to(AgentId peer) const;
+  std::vector<AgentId> peers_that_need_thirds() const;
   bool needs_paused_thirds(Time now) const { return search_.needs_the_mute(now); }
   bool is_direct(AgentId peer) const { return !detours_.contains(peer); }
   /// As Mesh::is_paused(), by the route.

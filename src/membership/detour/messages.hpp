@@ -65,6 +65,13 @@ struct ForwardedFarewell {
   static auto fields(auto& self) { return std::tie(self.leaver, self.farewell); }
 };
 
+/// From a third to one end: all the hosts to which it carries links of that one's processes.
+struct CarriedLinks {
+  std::vector<AgentId> other_ends;
+
+  static auto fields(auto& self) { return std::tie(self.other_ends); }
+};
+
 /// To a possible third: does it reach those?
 struct SightingQuery {
   /// By the asker's clock. The answer repeats it.

@@ -58,7 +58,9 @@ class Target {
         silent.erase(view_.roster.members[ranks_[index]].agent);
     }
     if (!silent.empty())
-      fail("drain", "no process on a host answers. If it is dead, use `relay evict`");
+      fail("drain",
+           "no process on a host answers from here. If the host runs, give the command there. If "
+           "it is dead, use `relay evict`");
 
     const Time until = Clock::now() + patience;
     const Order order{.id = random_number(), .to_drain = {agents_.begin(), agents_.end()}};
@@ -170,6 +172,20 @@ class Target {
     return ranks;
   }
 
+  /// By their random ids, since neighbours share their dead paths. Those that are to go come last.
+  std::vector<Addressee> thirds() const {
+    std::vector<Addressee> agents;
+    for (const AgentAddress& agent : view_.roster.agents) {
+      const auto address = os::Address::parse(agent.ip, agent.port);
+      if (address && agent.id != view_.node_mate.agent)
+        agents.push_back({agent.id, *address, Purpose::detour});
+    }
+    std::ranges::sort(agents, {}, [&](const Addressee& agent) {
+      return std::pair{agents_.contains(agent.incarnation), agent.incarnation};
+    });
+    return agents;
+  }
+
   /// Throws at the first objection.
   std::vector<Response> ask(const std::vector<Rank>& ranks, const insight::Question& question,
                             Duration patience) const {
@@ -184,7 +200,7 @@ class Target {
       // One answer to a trial is enough.
       return order == nullptr || !order->is_trial;
     };
-    return insight::canvass(job_.secret, addressees, question, patience, check);
+    return insight::canvass(job_.secret, addressees, question, patience, check, thirds());
   }
 
   [[noreturn]] void fail(const char* verb, const std::string& why) const {

@@ -33,6 +33,9 @@ bool Notice::step(Time now) {
   const std::optional<std::string>& failure = agent_.drain().failure();
   if (!failure && !std::exchange(has_announced_, true)) {
     os::write_log_line(concat(os::host_name(), " has notice, and leaves once it has handed over",
+                              agent_.drain().is_taken_along()
+                                  ? ". It reaches others only through a host that must go"
+                                  : "",
                               is_holding_sigterm_ ? ". A second signal ends it at once" : ""));
   }
   if (!is_holding_sigterm_) return false;

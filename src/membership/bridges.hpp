@@ -1,0 +1,22 @@
+// Whom a host's going would part: pure functions of the dead paths that the reports tell of. Every
+// removal is judged by these. See journal/2444-one-judge-of-bridges.md.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "membership/findings.hpp"
+
+namespace relay {
+
+/// Set if two that are `staying` have a dead path which one of the `leavers` could bridge, and no
+/// other that stays. Those that are `doubtful` may need a bridge, but are none.
+std::optional<std::string> objection_to_parting(const AgentSet& leavers, const AgentSet& staying,
+                                                const Findings& known,
+                                                const AgentSet& doubtful = {});
+
+/// As few as it can find of those that are `staying`, without which there is no such path.
+AgentSet hosts_to_take_along(const AgentSet& leavers, const AgentSet& staying,
+                             const Findings& known);
+
+}  // namespace relay

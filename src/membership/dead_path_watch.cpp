@@ -1,0 +1,85 @@
+#include "membership/dead_path_watch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace relay {
+namespace {
+
+/// The ends of a path that is still dead use their route more often.
+constexpr Duration life_of_an_idle_route = 3s;
+/// Links end with their generation, and those of the next have found their thirds by then.
+constexpr Duration time_to_connect = 10s;
+constexpr Duration time_between_readings = 100ms;
+
+}  // namespace
+
+void DeadPathWatch::hear(AgentId third, const CarriedLinks& links) {
+  heard_[third] = {links.other_ends};
+}
+
+void DeadPathWatch::repeat_to(AgentId peer, Time now) {
+  if (const auto found = told_.find(peer); found != told_.end())
+    context_.lineage.send(peer, CarriedLinks{found->second}, now);
+}
+
+void DeadPathWatch::step(Time now) {
+  Membership& membership = *context_.membership;
+  Report& report = membership.own_report();
+  if (report.cause && now > std::exchange(failed_until_, now) + time_to_connect) failed_from_ = now;
+  if (now >= next_reading_) read_gauge(now);
+  const bool may_any_go =
+      report.cause || std::ranges::any_of(membership.known().reports.all(), &Report::has_notice);
+  report.detoured = may_any_go ? own_dead_paths() : AgentSet{};
+}
+
+void DeadPathWatch::read_gauge(Time now) {
+  next_reading_ = now + time_between_readings;
+  const Electorate& electorate = context_.electorate();
+  const Time in_use_at = now < failed_until_ + time_to_connect ? failed_from_ : now;
+  detour::Paths paths = gauge_ ? gauge_(in_use_at - life_of_an_idle_route) : detour::Paths{};
+  tell_ends(paths, now);
+
+  paths.merge(context_.mesh.paths_served(now - life_of_an_idle_route));
+  DeadLinks carried;
+  for (const auto& [one, other] : paths) {
+    const std::optional<int> end = electorate.number_of(one);
+    const std::optional<int> other_end = electorate.number_of(other);
+    if (end && other_end && end != other_end) carried[*end].insert(*other_end);
+  }
+  context_.membership->set_carried_paths(std::move(carried));
+
+  // Another third has taken over by then, if the path is still dead.
+  for (auto& [third, word] : heard_) {
+    if (!electorate.number_of(third) || context_.mesh.status_of(third).is_absent())
+      word.expires_at = std::min(word.expires_at, now + context_.mesh.timeout());
+  }
+  std::erase_if(heard_, [&](const auto& entry) { return now >= entry.second.expires_at; });
+}
+
+void DeadPathWatch::tell_ends(const detour::Paths& paths, Time now) {
+  std::map<AgentId, std::vector<AgentId>> ends;
+  for (const auto& [end, other_ends] : told_) {
+    if (context_.electorate().number_of(end)) ends.try_emplace(end);
+  }
+  for (const auto& [end, other_end] : paths) ends[end].push_back(other_end);
+  for (const auto& [end, other_ends] : ends) {
+    if (told_[end] != other_ends) context_.lineage.send(end, CarriedLinks{other_ends}, now);
+  }
+  told_ = std::move(ends);
+}
+
+AgentSet DeadPathWatch::own_dead_paths() const {
+  std::vector<AgentId> peers = context_.mesh.peers_that_need_thirds();
+  for (const auto& [third, word] : heard_)
+    peers.insert(peers.end(), word.other_ends.begin(), word.other_ends.end());
+  AgentSet agents;
+  for (const AgentId peer : peers) {
+    if (const std::optional<int> agent = context_.electorate().number_of(peer))
+      agents.insert(*agent);
+  }
+  agents.erase(context_.membership->self());
+  return agents;
+}
+
+}  // namespace relay

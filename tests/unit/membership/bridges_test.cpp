@@ -1,0 +1,125 @@
+// Which removals would part the hosts that stay, and whom a bridge takes along.
+#include "membership/bridges.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "agent_among_peers.hpp"
+#include "membership/removals.hpp"
+
+namespace relay::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Bridges : public testing::Test {
+ protected:
+  Bridges() { known.own.spare_nodes = 2; }
+
+  void cut(int end, const AgentSet& others) {
+    known.merge({&end, 1}, {.version = 1, .detoured = others}, 30s, Time{});
+  }
+  bool would_part(const AgentSet& leavers, const AgentSet& doubtful = {}) const {
+    return objection_to_parting(leavers, electorate.everyone() - leavers, known, doubtful)
+        .has_value();
+  }
+  AgentSet taken_along_by(const AgentSet& leavers) const {
+    return hosts_to_take_along(leavers, electorate.everyone() - leavers, known);
+  }
+
+  const Roster roster = spread_roster(5);
+  const Electorate electorate{roster};
+  Findings known{roster, electorate, 0};
+};
+
+TEST_F(Bridges, TheOnlyOneIsNotEvicted) {
+  for (const int end : {2, 3}) cut(end, set_of({0, 1}));
+  EXPECT_THAT(objection_to_removing(set_of({4}), {}, known).value_or(""),
+              HasSubstr("only through this host"));
+  EXPECT_EQ(objection_to_removing(set_of({3}), {}, known), std::nullopt);
+}
+
+TEST_F(Bridges, AHostThatHasADeadPathToEitherEndIsNone) {
+  cut(1, set_of({0, 2}));
+  cut(3, set_of({0}));
+  EXPECT_TRUE(would_part(set_of({4})));
+  EXPECT_FALSE(would_part(set_of({0})));
+}
+
+TEST_F(Bridges, EitherOfTwoMayGoButNotBothNorBesideOneThatIsLate) {
+  cut(2, set_of({0, 1}));
+  EXPECT_FALSE(would_part(set_of({3})));
+  EXPECT_FALSE(would_part(set_of({4})));
+  EXPECT_TRUE(would_part(set_of({3, 4})));
+  EXPECT_TRUE(would_part(set_of({3}), /*doubtful=*/set_of({4})));
+}
+
+TEST_F(Bridges, ThoseThatMustGoTakeTheSmallerSideAlong) {
+  cut(2, set_of({0, 1}));
+  EXPECT_EQ(taken_along_by(set_of({3})), AgentSet{});
+  EXPECT_EQ(taken_along_by(set_of({3, 4})), set_of({2}));
+}
+
+TEST_F(Bridges, TheMiddleOfAStarLeavesOneHost) {
+  cut(1, set_of({0}));
+  cut(2, set_of({0, 1}));
+  cut(3, set_of({0, 1, 2}));
+  EXPECT_EQ(taken_along_by(set_of({4})), set_of({1, 2, 3}));
+}
+
+class AgentBesideDeadPaths : public AgentAmongPeers {
+ protected:
+  AgentBesideDeadPaths() { ledger.header().recovery.has_checkpoints = true; }
+
+  void carry_links_among_the_rest() {
+    core.set_bridge_gauge([](Time) {
+      return detour::Paths{{2, 3}, {3, 2}, {2, 4}, {4, 2}, {3, 4}, {4, 3}};
+    });
+    run_for(200ms);
+  }
+};
+
+TEST_F(AgentBesideDeadPaths, IsNotDrainedWhileItCarriesTheProcessesLinks) {
+  carry_links_among_the_rest();
+  EXPECT_THAT(core.drain().objection_to_order({}, now).value_or(""), HasSubstr("only through"));
+  EXPECT_EQ(out[1]->all<CarriedLinks>().size(), 1U);
+}
+
+TEST_F(AgentBesideDeadPaths, CallsItsDrainOffOnTheWordOfTheEnds) {
+  core.hear(process, Order{.id = 1}, now);
+  run_for(100ms);
+  ASSERT_TRUE(core.drain().has_notice());
+  say(1, Report{.version = 1, .detoured = set_of({2, 3})});
+  run_for(1s);
+  EXPECT_FALSE(core.drain().has_notice());
+  EXPECT_FALSE(ledger.header().is_halted);
+}
+
+TEST_F(AgentBesideDeadPaths, WaitsForNoCommitIfItMustGo) {
+  carry_links_among_the_rest();
+  ledger.header().recovery.notice_wait = 15s;
+  core.give_notice(now);
+  run_for(1s);
+  EXPECT_TRUE(ledger.header().is_halted);
+  EXPECT_FALSE(ledger.header().recovery.leaves_at_commit);
+}
+
+TEST_F(AgentBesideDeadPaths, ReportsWhatADeadThirdHadCarriedForIt) {
+  say(3, CarriedLinks{{id_of(2)}});
+  run_for(1s);
+  EXPECT_EQ(last_report().detoured, AgentSet{});
+  say(1, Report{.version = 1, .cause = crash_cause(), .gone = set_of({3}), .dead = set_of({3})});
+  run_for(1s);
+  EXPECT_EQ(last_report().detoured, set_of({2}));
+}
+
+TEST_F(AgentBesideDeadPaths, HasNoticeAsTheHandOverThatTakesItAlongBegins) {
+  core.hear(process, RegroupRequest{}, now);
+  say(1, Succession{.news = {.asks_for_hand_over = true}, .taken_along = set_of({0})});
+  step();
+  EXPECT_TRUE(ledger.header().recovery.has_notice);
+  EXPECT_FALSE(ledger.header().recovery.leaves_at_commit);
+}
+
+}  // namespace
+}  // namespace relay::test
