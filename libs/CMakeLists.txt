@@ -1,4 +1,5 @@
 # The libraries that relay-kmer is built on, and that are installed for other programs.
+forbid_exit_time_destructors()
 
 # Relay::<name> is librelay-<name>.a. Programs of this project may also include its own headers.
 function(add_relay_library name)
@@ -8,7 +9,7 @@ function(add_relay_library name)
                         POSITION_INDEPENDENT_CODE ON)
   target_compile_options(relay_${name} PRIVATE -fno-semantic-interposition)
   target_include_directories(relay_${name} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-  target_link_libraries(relay_${name} PUBLIC relay)
+  target_link_libraries(relay_${name} PUBLIC relay PRIVATE $<BUILD_INTERFACE:relay_internals>)
 endfunction()
 
 file(GLOB paths_sources CONFIGURE_DEPENDS paths/*.cpp)

@@ -6,11 +6,13 @@
 #include <tuple>
 #include <utility>
 
+#include "api/job_access.hpp"
 #include "crew/collectives.hpp"
 #include "crew/hash.hpp"
 #include "crew/pulse.hpp"
 #include "paths/chains.hpp"
 #include "paths/stretches.hpp"
+#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay {
 namespace paths {
@@ -21,6 +23,18 @@ using crew::Crew;
 
 Rank spread(std::uint64_t name, const Crew& crew) {
   return static_cast<Rank>((crew::hash_of(crew::hash_of(name)) >> 32) * crew.size() >> 32);
+}
+
+/// Collective. Throws MisuseError in some process if two have added one node.
+void require_one_owner_each(Crew& crew, const OwnNodes& nodes) {
+  if (crew.size() == 1) return;
+  detail::LargeVector<std::uint64_t> ids;
+  auto epoch = begin_epoch<std::uint64_t>(crew, [&](std::uint64_t id, Rank) { ids.push_back(id); });
+  for (const std::uint64_t id : nodes.ids) epoch.send(spread(id, crew), id);
+  epoch.finish();
+  crew::Pulse pulse{crew};
+  require_distinct(pulse, ids);
+  pulse.finish();
 }
 
 /// "I would join these two ends, of which one is mine." Both owners write the ends in one order.
@@ -69,8 +83,10 @@ std::vector<Partners> find_partners(Crew& crew, const OwnNodes& nodes, const Str
   auto epoch = begin_epoch<Match>(crew, [&](const Match& match, Rank) {
     partners[match.port.index()][match.port.end()] = match.partner;
   });
-  std::sort(offers.begin(), offers.end(),
-            [](const Offer& one, const Offer& other) { return one.edge() < other.edge(); });
+  state::JobAccess{crew.job()}.show_life_during([&] {
+    std::sort(offers.begin(), offers.end(),
+              [](const Offer& one, const Offer& other) { return one.edge() < other.edge(); });
+  });
   for (std::size_t at = 0; at + 1 < offers.size(); ++at) {
     const Offer& one = offers[at];
     const Offer& other = offers[at + 1];
@@ -150,10 +166,15 @@ void choose_start(std::vector<PathStep>& steps, bool is_cycle) {
   std::rotate(steps.begin(), lowest(), steps.end());
 }
 
-void visit_paths(Delivery& delivery, const std::function<void(const Path&)>& visit) {
-  std::ranges::sort(delivery.pieces, {}, [](const Piece& piece) {
-    return std::pair{piece.place.head, std::uint64_t{piece.place.position}};
+void visit_paths(const Job& job, Delivery& delivery,
+                 const std::function<void(const Path&)>& visit) {
+  state::JobAccess access{job};
+  access.show_life_during([&] {
+    std::ranges::sort(delivery.pieces, {}, [](const Piece& piece) {
+      return std::pair{piece.place.head, std::uint64_t{piece.place.position}};
+    });
   });
+  const detail::WorkFlag work{access.work_flag().lock().get()};
   std::vector<PathStep> steps;
   for (auto next = delivery.pieces.begin(); next != delivery.pieces.end();) {
     const Place first = next->place;
@@ -161,6 +182,7 @@ void visit_paths(Delivery& delivery, const std::function<void(const Path&)>& vis
     for (; next != delivery.pieces.end() && next->place.head == first.head; ++next) {
       const auto own =
           std::span{delivery.steps_by_sender[next->sender]}.subspan(next->begin, next->size);
+      work.raise();
       if (next->place.is_flipped) turn_round(own);
       steps.insert(steps.end(), own.begin(), own.end());
     }
@@ -173,6 +195,7 @@ void visit_paths(Delivery& delivery, const std::function<void(const Path&)>& vis
 std::optional<Delivery> collect_paths(const Job& job, const OwnNodes& nodes) {
   Crew crew{job};
   try {
+    require_one_owner_each(crew, nodes);
     crew::Pulse pulse{crew};
     const Stretches stretches = find_stretches(pulse, nodes);
     pulse.finish();
@@ -215,7 +238,7 @@ Status Paths::contract(const Job& job, const std::function<void(const Path&)>& v
   std::optional<paths::Delivery> delivery =
       paths::collect_paths(job, nodes_ ? std::exchange(*nodes_, {}) : Nodes{});
   if (!delivery) return Status::failed;
-  paths::visit_paths(*delivery, visit);
+  paths::visit_paths(job, *delivery, visit);
   return Status::done;
 }
 

@@ -3,15 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <exception>
 #include <limits>
 #include <new>
 #include <optional>
 #include <utility>
 
+#include "api/job_access.hpp"
 #include "crew/collectives.hpp"
+#include "os/lack.hpp"
 #include "reads/share_parser.hpp"
 #include "reads/slice_index.hpp"
+#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay {
 namespace {
@@ -19,6 +23,17 @@ namespace {
 /// An exception of the program's, on its way through the reader.
 struct FromVisit {
   std::exception_ptr exception;
+};
+
+/// Shows a pause limit that the reader gets on, and so only between the program's calls.
+class Worker final : public crew::Attendant {
+ public:
+  explicit Worker(std::shared_ptr<std::atomic<bool>> flag) : flag_(std::move(flag)) {}
+
+  void attend() override { detail::WorkFlag{flag_.get()}.raise_beside_others(); }
+
+ private:
+  std::shared_ptr<std::atomic<bool>> flag_;
 };
 
 /// Gives a slice the records that begin in it, whole.
@@ -79,7 +94,8 @@ struct ReadSlices::Files {
 
   /// Collective. Throws unless the sizes and ends of the files, and the options, are the root's.
   void compare_with(crew::Crew& crew, Rank root) const {
-    std::vector<std::uint64_t> own{options.slice_bytes, options.may_lack_end_block ? 1U : 0U};
+    std::vector<std::uint64_t> own{options.slice_bytes, options.may_lack_end_block ? 1U : 0U,
+                                   options.allows_repeats ? 1U : 0U};
     const std::size_t first_file = own.size();
     for (const reads::InputFile& input : inputs) own.push_back(input.fingerprint);
     const auto theirs = result_of(crew, crew.collectives().broadcast(own, root));
@@ -98,8 +114,9 @@ struct ReadSlices::Files {
     compare_with(crew, keeper.value_or(crew::lead));
     const reads::SliceIndex none;
     reads::SliceIndex fresh = keeper ? (index ? *index : none).broadcast(crew, *keeper)
-                                     : reads::SliceIndex::build(crew, inputs, options.slice_bytes);
+                                     : reads::SliceIndex::build(crew, inputs, options);
     fresh.pin(inputs);
+    is_told = is_told || (keeper && !index);
     index = std::move(fresh);
   }
 
@@ -107,6 +124,9 @@ struct ReadSlices::Files {
   ReadSliceOptions options;
   std::vector<reads::InputFile> inputs;
   std::optional<reads::SliceIndex> index;
+  /// It had no part in making the index, so nothing has shown that its files are whole.
+  bool is_told = false;
+  std::weak_ptr<std::atomic<bool>> work_flag;
 };
 
 ReadSlices::ReadSlices(std::vector<std::string> paths, ReadSliceOptions options)
@@ -121,6 +141,7 @@ ReadSlices::~ReadSlices() = default;
 
 Status ReadSlices::open(const Job& job) {
   crew::Crew crew{job};
+  files_->work_flag = state::JobAccess{job}.work_flag();
   bool is_newcomer = false;
   try {
     const bool has_index = files_->index.has_value();
@@ -133,7 +154,7 @@ Status ReadSlices::open(const Job& job) {
   } catch (const crew::JobFailed&) {
     return Status::failed;
   } catch (const reads::NoDescriptor& lack) {
-    throw Error(lack.what());
+    throw os::Exhausted(lack.what());
   } catch (const std::runtime_error& error) {
     // Its disk may be old or empty, and the others can go on without it.
     if (is_newcomer) throw Error(error.what());
@@ -166,13 +187,16 @@ void ReadSlices::for_each_read(std::uint64_t slice,
   if (slice >= slices()) {
     throw MisuseError(fmt::format("there is no slice {}: the reads have {}", slice, slices()));
   }
-  crew::Attendant nobody;
+  Worker worker{files.work_flag.lock()};
   ReadCollector collector{files.index->first_reads[slice], visit};
   try {
-    parse_share(nobody, files.index->share_of(slice, files.inputs), collector);
+    parse_share(worker, files.index->share_of(slice, files.inputs), collector);
   } catch (const FromVisit& thrown) {
     std::rethrow_exception(thrown.exception);
+  } catch (const reads::NoDescriptor& lack) {
+    throw os::Exhausted(lack.what());
   } catch (const std::runtime_error& error) {
+    if (files.is_told) throw os::LacksInput(error.what());
     throw Error(error.what());
   }
 }

@@ -1,6 +1,7 @@
 // The steps of a commit, and what a process knows of its last one.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -20,7 +21,9 @@ class Keeper::Committer {
             CommitForecast& forecast);
 
   /// Takes what a restore has chosen.
-  void go_on_with(std::uint64_t next_serial, bool goes_back, const FirstContents& first);
+  void go_on_with(const RestorePlan::Choice& choice, const FirstContents& first);
+  /// The phases below `end` are those of a call of run_resumable(), or earlier ones.
+  void note_call(std::uint64_t end) { end_of_call_ = std::max(end_of_call_, end); }
 
   void commit_phase();
   /// A commit in the middle of a resumable phase. The values stay as the last commit has them,
@@ -32,7 +35,6 @@ class Keeper::Committer {
   bool has_leavers() const { return saver_.has_leavers(); }
   /// The generation fails, so it throws EpochFailed.
   [[noreturn]] void see_leavers_off();
-  bool has_seen_leavers_off() const { return has_seen_leavers_off_; }
 
   // The single steps, for a restore.
   HeldCommit start(std::uint64_t phases, HalfDone half_done);
@@ -40,13 +42,15 @@ class Keeper::Committer {
   HeldCommit& save_anew(HeldCommit started);
   void confirm(HeldCommit& commit);
 
-  /// Call it at the end of a restore. A sequel has no shards to compare the containers with.
-  void note_restored_contents();
+  /// Call it at the end of a restore, with any digests that are at hand. A sequel has no shards to
+  /// compare the containers with, and a chain that was carried has other keys.
+  void note_restored_contents(const std::map<std::size_t, std::uint64_t>& digests);
   /// The same for a container that is kept from now on.
   void note_added(std::size_t container);
-  /// Whether this process's part holds what the last commit or restore left in it. A write through
-  /// a reference leaves no other trace.
+  /// Whether this process's part holds what the last commit or restore left in it, and it has sent
+  /// no update. A write through a reference leaves no other trace.
   bool is_as_committed(std::size_t container);
+  bool has_sent_updates(std::size_t container) const;
 
   /// Null once it has been freed for the next.
   HeldCommit* last() const { return last_commit_; }
@@ -57,6 +61,10 @@ class Keeper::Committer {
 
  private:
   HeldCommit& save(HeldCommit started);
+  /// By container, for a commit of slices.
+  std::map<std::size_t, Handling> plan_to_keep_start();
+  /// Adds those of the RestoredShards to the handlings, and gives these to the PieceMaker.
+  void carry(std::map<std::size_t, Handling> handlings, const RestoredShards::Filter& is_carried);
   /// Saves, writes and confirms it.
   void complete(HeldCommit started);
   /// Frees every commit but that one, and the one of which it is a sequel.
@@ -76,9 +84,11 @@ class Keeper::Committer {
   std::map<std::size_t, std::uint64_t> digests_;
   std::uint64_t phases_ = 0;
   std::uint64_t next_serial_ = 0;
+  std::uint64_t end_of_call_ = 0;
+  /// As in the Manifest.
+  bool is_amid_call_ = false;
   FirstContents first_;
   bool has_gone_back_ = false;
-  bool has_seen_leavers_off_ = false;
 };
 
 }  // namespace relay::state

@@ -45,10 +45,13 @@ struct LaterContainer {
   std::string given_name;
   std::uint64_t label = 0;
   bool is_destroyed = false;
+  /// A restore fills it. That is so unless it is destroyed, but for a commit of slices, where it
+  /// says whether the phase's start has it.
+  bool is_restored = false;
 
   static auto fields(auto& self) {
     return std::tie(self.description, self.operation, self.given_name, self.label,
-                    self.is_destroyed);
+                    self.is_destroyed, self.is_restored);
   }
 };
 
@@ -86,12 +89,16 @@ struct Manifest {
   bool is_plain = false;
   /// The last of the containers. The label does not stand for these.
   std::vector<LaterContainer> later = {};
+  /// On how many its pieces were placed. It is not written to disk.
+  int nodes = 0;
+  /// Its last phase was that of a call of run_resumable() with more phases to come.
+  bool is_amid_call = false;
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
                     self.names, self.operations, self.value_names, self.pieces, self.is_plain,
-                    self.later);
+                    self.later, self.nodes, self.is_amid_call);
   }
 
   /// Its place among the containers.
@@ -221,6 +228,8 @@ struct Store {
   State* state = nullptr;
   /// State::run() has committed its last phase, so it is no error if all leave.
   bool has_run_to_the_end = false;
+  /// The outermost run_with_recovery() has ended since its last restore, so no retry needs it.
+  bool has_outlived_its_attempt = false;
   /// By serial. One whose epoch failed is kept too, since it may have been done for a lost process.
   std::map<std::uint64_t, HeldCommit> commits;
   /// Of the last commit: see Partners. Empty if a restore has kept that, since a repair puts copies
@@ -240,6 +249,9 @@ struct Store {
   LossRate losses;
   /// Of the last phase that has ended in commit(), without that.
   std::optional<Duration> last_phase_time;
+  /// Of the last call of run_resumable(): its phase, and as in Standing.
+  std::uint64_t phase_of_last_call = 0;
+  std::uint64_t changed_before_last_call = 0;
   /// A replay of slices has come out otherwise, so snapshots are of no use to this program.
   bool has_failed_replay = false;
   /// One has taken most of the time that its slices had, so they are of none to that phase.
