@@ -1,7 +1,7 @@
 #include "job/host_path.hpp"
 
 #include <algorithm>
-#include <ranges>
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -152,7 +152,7 @@ bool HostPath::is_exhausted(Time since, Time now) const {
     if (lead.third != nullptr && !has_failed(lead.third)) return false;
   }
   const auto failures = std::ranges::count_if(
-      trials_ | std::views::keys, [&](AgentId third) { return has_failed(third_named(third)); });
+      trials_, [&](const auto& trial) { return has_failed(third_named(trial.first)); });
   return owed_.empty() && failures >= std::min(thirds_.count_for(host_), first_thirds);
 }
 

@@ -83,7 +83,7 @@ class ResettingHost(Scenario):
 
 class LostDone(Scenario):
     # A frame with one WaveMessage, whose kind is `done`.
-    DONE = "meta l4proto tcp meta length 148 @ih,744,8 2 counter"
+    DONE = "meta l4proto tcp meta length 156 @ih,808,8 2 counter"
 
     def assert_arrives(self):
         self.assertEqual(self.run_scenario("DoneArrivesWithoutItsSender", timeout_s=30),
