@@ -75,6 +75,9 @@ class Dialer {
   void distrust(Time now);
   /// The peer's agent has answered a question that was asked then. See HostPath.
   void note_answer(AgentId third, Time asked_at, Time now);
+  Duration usual_delay(Time now) const {
+    return request_.address.is_local() ? 0s : path().usual_delay(now);
+  }
   /// The peer is about to be reported, so every route is tried once more, whatever that costs.
   void begin_last_try(Time now);
   void end_last_try() { last_try_since_.reset(); }

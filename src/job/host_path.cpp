@@ -35,13 +35,20 @@ HostPath::HostPath(Thirds& thirds, CallBoard& board, CallBudget& budget, AgentId
       timeout_(timeout) {}
 
 void HostPath::note_answer(AgentId third, Time asked_at, Time now) {
+  // One late answer may have waited for a cut or a pause to end.
+  if (asked_at_ && asked_at >= answered_at_)
+    usual_delay_ = std::min(now - asked_at, answered_at_ - *asked_at_);
   asked_at_ = asked_at;
   answered_at_ = now;
   agents_third_ = third;
 }
 
 bool HostPath::answers(Time since, Time now) const {
-  return asked_at_ >= since && now < answered_at_ + life_of_an_answer;
+  return asked_at_ >= since && now < answered_at_ + life_of_an_answer + 5 * usual_delay(now);
+}
+
+Duration HostPath::usual_delay(Time now) const {
+  return now < answered_at_ + timeout_ ? std::min(usual_delay_, timeout_ / 2) : 0s;
 }
 
 CallBudget::Prospect HostPath::prospect(Time since, Time now) const {

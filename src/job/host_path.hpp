@@ -45,6 +45,8 @@ class HostPath {
   void note_answer(AgentId third, Time asked_at, Time now);
   /// Whether it has lately answered one that was asked after `since`.
   bool answers(Time since, Time now) const;
+  /// How long its answers have lately taken, on a path that is slow or congested.
+  Duration usual_delay(Time now) const;
   CallBudget::Prospect prospect(Time since, Time now) const;
 
   void note_healed(Time now);
@@ -97,6 +99,7 @@ class HostPath {
   std::optional<Time> asked_at_;
   Time answered_at_{};
   AgentId agents_third_ = 0;
+  Duration usual_delay_{};
 
   /// Gives the thirds an order that has nothing to do with their numbers or their racks.
   std::uint64_t salt_ = random_number();

@@ -55,7 +55,7 @@ std::optional<Dialer::Answer> LinkCall::step(Time now) {
   // The peer has heard this call, or is a neighbour, to which there is no path to lose.
   if (dialer_.take_ending() == Attempt::Stage::put_off || (is_local_ && dialer_.is_held()))
     restart_clock(now);
-  if (unjudged_ >= query_interval() && !asked_at_) {
+  if (!asked_at_ && unjudged_ >= query_interval() && unjudged_ >= rest_on_a_slow_path(now)) {
     asked_at_ = now;
     for_agent_.emplace_back(QueueQuery{peer_});
   }
@@ -73,6 +73,11 @@ void LinkCall::restart_clock(Time now) {
 
 bool LinkCall::is_host_silent(Time now) const {
   return asked_at_ && now >= *asked_at_ + shortest_pause;
+}
+
+/// Every host may be asking about the same slow one, and the questions share its link.
+Duration LinkCall::rest_on_a_slow_path(Time now) const {
+  return std::min(4 * dialer_.usual_delay(now), timeout() / 4);
 }
 
 Duration LinkCall::query_interval() const {
@@ -109,7 +114,12 @@ void LinkCall::count_time(const QueueState& state, Time now) {
   }
   explained_ = 0s;
   if (has_stood_still) dialer_.distrust(now);
-  if (span <= 2 * query_interval() + shortest_pause) {
+  const Duration usual_span = 2 * query_interval() + shortest_pause;
+  // A path may be so slow that no answer is prompt. A call on it is held long before the timeout.
+  const bool is_only_slow =
+      !progress && !has_met_a_full_queue_ &&
+      span <= usual_span + rest_on_a_slow_path(now) + dialer_.usual_delay(now);
+  if (span <= usual_span || is_only_slow) {
     counted_ += span;
   } else if (!progress) {
     // The agent was paused, perhaps with its whole host, whose queue may only just have emptied.

@@ -44,6 +44,7 @@ class LinkCall {
   Duration timeout() const { return std::max<Duration>(switchboard_.timeouts.timeout, 2s); }
   bool is_host_silent(Time now) const;
   Duration query_interval() const;
+  Duration rest_on_a_slow_path(Time now) const;
   void count_time(const QueueState& state, Time now);
   void report(Time now);
 

@@ -49,19 +49,30 @@ class Split(Calls):
 
 
 class LongRoundTrip(Calls):
-    def test_a_call_is_not_put_off_for_it(self):
+    def setUp(self):
         if not os.access("/dev/net/tun", os.W_OK):
             programs.skip_case(self, "this needs /dev/net/tun")
-        switch = SlowSwitch(round_trip_s=0)
-        self.boot(2, switch)
-        self.addCleanup(switch.close)
-        switch.start()
-        self.join(timeout_s=6)
-        port = re.search(rf":(\d+) .*pid={self.pids[1]},", self.on(1, "ss -tlnpH"))[1]
-        self.count_calls(0, f"tcp dport {port} meta length gt 100")
-        switch.delay_s = 0.6
+        self.switch = SlowSwitch(round_trip_s=0)
+        self.boot(2, self.switch)
+        self.addCleanup(self.switch.close)
+        self.switch.start()
+        self.join(timeout_s=8)
+        self.port = re.search(rf":(\d+) .*pid={self.pids[1]},", self.on(1, "ss -tlnpH"))[1]
+
+    def test_a_process_that_can_not_be_called_is_reported_all_the_same(self):
+        self.drop(1, f"tcp dport {self.port}")
+        self.switch.delay_s = 0.9
+        self.load.order("start")
+        programs.wait_until(lambda: not programs.is_alive(self.pids[0]), "the call is given up")
+        self.switch.delay_s = 0
+        result = programs.finish(self.launchers[0])
+        self.assertIn("could not be called", result.stdout + result.stderr)
+
+    def test_a_call_is_not_put_off_for_it(self):
+        self.count_calls(0, f"tcp dport {self.port} meta length gt 100")
+        self.switch.delay_s = 0.6
         self.connect()
-        switch.delay_s = 0
+        self.switch.delay_s = 0
         # There are two links, and each that was put off would take three calls.
         self.assertLessEqual(len(self.calls(0)), 3)
         self.assert_finishes()
