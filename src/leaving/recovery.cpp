@@ -116,6 +116,8 @@ std::optional<int> Job::set_max_regroups(std::optional<int> max_regroups) {
 
 void Job::restore_max_regroups(std::optional<int> outer_limit) {
   process_->recovery().set_max_regroups(outer_limit);
+  std::atomic<RecoveryCall>& call = process_->recovery().flags().call;
+  if (!outer_limit && call != RecoveryCall::first_restores) call = RecoveryCall::later;
 }
 
 void Job::note_progress() {

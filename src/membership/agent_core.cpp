@@ -148,6 +148,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
       report.holds_nothing = processes_.hold_nothing();
       if (membership_->known().is_end_of_a_dead_link()) report.partners = processes_.partners();
       report.misfit = std::max(report.misfit, processes_.misfit());
+      processes_.report_untried();
       report.applicants = processes_.applicants();
       report.expects_applicant = expects_applicant_ && !drain_.has_notice();
     }
@@ -294,6 +295,7 @@ void AgentCore::repeat_to(AgentId peer, Time now) {
 
 void AgentCore::succeed(Succession succession, Time now) {
   admissions_.pass_on(succession, now);
+  processes_.hear(succession);
   if (!succession.minority.empty()) lineage_.note_secession(succession);
   if (membership_ && succession.taken_along.contains(membership_->self())) drain_.take_along(now);
   Roster next = roster()->after(succession);

@@ -7,12 +7,22 @@
 namespace relay {
 namespace {
 
+/// Those on probation, and replacements with which the job has made no progress.
+RankSet unproven_ranks(const Findings& known) {
+  RankSet untried;
+  for (const Report& report : known.reports.all()) {
+    if (report.has_progressed) return known.roster.probation.ranks;
+    untried.merge(report.untried);
+  }
+  return known.roster.probation.ranks | untried;
+}
+
 /// Who may have caused the misuse by not fitting the job, the likeliest first.
 std::vector<RankSet> list_suspects(const Findings& known) {
-  const RankSet& probation = known.roster.probation.ranks;
+  const RankSet unproven = unproven_ranks(known);
   RankSet erring;
   for (const Report& report : known.reports.all()) erring.merge(report.erring);
-  if (!probation.includes(erring)) return {};
+  if (!unproven.includes(erring)) return {};
   if (!erring.empty()) return {erring};
   std::vector<RankSet> tiers;
   for (const Misfit least : {Misfit::strange, Misfit::untried, Misfit::nothing}) {
@@ -20,7 +30,7 @@ std::vector<RankSet> list_suspects(const Findings& known) {
     for (const int agent : known.electorate.everyone().ranks()) {
       if (known.reports[agent].misfit < least) others.insert(agent);
     }
-    tiers.push_back(probation - known.electorate.ranks_of(others));
+    tiers.push_back(unproven - known.electorate.ranks_of(others));
   }
   return tiers;
 }
@@ -81,7 +91,10 @@ void judge_misuse(const Findings& known, Ruling& ruling) {
   for (const RankSet& suspects : list_suspects(known)) {
     if (suspects.empty() || (verdict.lost | suspects).count() == known.roster.size()) continue;
     const std::string why = "may not fit the job, since " + verdict.cause.detail;
-    ruling.sent_away = choose_to_send_away(suspects - verdict.lost, known, ruling.named);
+    // No commit rests on a replacement yet, and its host is not to blame.
+    const RankSet replacements = suspects - known.roster.probation.ranks;
+    ruling.sent_away =
+        choose_to_send_away(suspects - replacements - verdict.lost, known, ruling.named);
     if (ruling.sent_away.empty()) {
       verdict.lost.merge(suspects);
       verdict.cause = {Reason::lost, why};

@@ -13,9 +13,9 @@ void judge_shortages(const ReportTable& reports, const Roster& roster, Verdict& 
 /// That is a drain all the same, and so costs none of the job's regroups.
 void judge_drains(const ReportTable& reports, const Roster& roster, Verdict& verdict);
 
-/// Misuse beside hosts on probation may come from another build of the program, unless it is an old
-/// member's own deed. It costs the likeliest of those first, and comes again without them if it is
-/// the job's own. If their loss could cost a commit, they get one chance to hand over.
+/// Misuse beside newcomers may come from another build, or another place in the program, unless it
+/// is an old member's own deed. It costs the likeliest of those first, and comes again without them
+/// if it is the job's own. If their loss could cost a commit, they get one chance to hand over.
 void judge_misuse(const Findings& known, Ruling& ruling);
 
 }  // namespace relay

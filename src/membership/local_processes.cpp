@@ -144,7 +144,7 @@ void LocalProcesses::admit(const RanksByIncarnation& ranks) {
     process.standing = {.member = process.standing.member,
                         .generation = roster().generation,
                         .is_carrying_on = is_waiting};
-    process.is_new = false;
+    process.is_untried |= std::exchange(process.is_new, false) && roster().generation > 0;
     process.was_refused &= !is_waiting;
     process.ledger->reset();
     // Until the process has counted what this generation lacks.
@@ -193,6 +193,31 @@ Misfit LocalProcesses::misfit() const {
     if (process.rank) most = std::max<Misfit>(most, process.flags().misfit);
   }
   return most;
+}
+
+void LocalProcesses::report_untried() {
+  Report& report = membership_->own_report();
+  for (const auto& [incarnation, process] : processes_) {
+    if (!process.rank) continue;
+    if (process.is_untried) report.untried.insert(*process.rank);
+    // An untried one may have run through a phase that the others had long finished.
+    report.has_progressed |= !process.is_untried && process.ledger->header().conduct.has_progressed;
+  }
+}
+
+void LocalProcesses::hear(const Succession& succession) {
+  const bool have_worked =
+      membership_ && succession.news.has_progressed && !roster().begins_with_hand_over;
+  for (auto& [incarnation, process] : processes_) {
+    if (have_worked) process.is_untried = false;
+    if (!process.is_waiting_to_join() || !succession.news.is_beyond_newcomers) continue;
+    tell({{incarnation},
+          Warning{
+              concat("launch rank ", process.standing.member.launch_rank,
+                     " is not admitted, since it would begin with its first run_with_recovery(), "
+                     "and the job is in a later one. To let newcomers in, run all phases in one "
+                     "call, and have each attempt agree on which is next")}});
+  }
 }
 
 AgentSet LocalProcesses::partners() const {
@@ -274,6 +299,7 @@ Wishes LocalProcesses::wishes() const {
     }
     wishes.allow_minority &= process.request->allow_minority;
     wishes.news.merge(process.request->news);
+    wishes.news.is_beyond_newcomers |= process.flags().is_beyond_newcomers();
   }
 
   return wishes;

@@ -41,6 +41,8 @@ struct LocalProcess {
   bool has_exited_in_order = false;
   /// It has yet to be given a generation.
   bool is_new = true;
+  /// It was admitted at a regroup, and no earlier generation has made progress with it.
+  bool is_untried = false;
   /// As in its last Partners of this generation.
   AgentSet partners;
   /// While it waits in regroup().
@@ -88,6 +90,9 @@ class LocalProcesses {
   /// Halts the ledgers, and gives the report that cause unless it has a graver one.
   void raise_alarm(const Cause& cause);
   void read_ledgers();
+  void report_untried();
+  /// Before the generation that it ends is closed.
+  void hear(const Succession& succession);
 
   /// Before the membership of a generation ends, and after that of the next has begun.
   void close_generation(const RanksByIncarnation& staying);

@@ -121,7 +121,7 @@ bool Membership::is_well_formed(const Report& report) const {
          report.withdrawn.fits(roster_.size()) && report.dismissed.fits(roster_.size()) &&
          report.expelled.fits(roster_.size()) && report.starved.fits(roster_.size()) &&
          report.refusing.fits(roster_.size()) && report.erring.fits(roster_.size()) &&
-         (!report.told || is_well_formed(*report.told)) &&
+         report.untried.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
          (!report.voted || is_well_formed(*report.voted)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
                     report.silent_later, report.partners, report.detoured) &&

@@ -122,6 +122,9 @@ struct Report {
   Misfit misfit = Misfit::nothing;
   /// Its processes whose misuse was their own deed, and no disagreement with another.
   RankSet erring;
+  /// As in LocalProcess, and whether any other has made progress in this generation.
+  RankSet untried;
+  bool has_progressed = false;
   /// Of those that others find unreachable, the ones that do answer it.
   AgentSet vouched;
   /// Agents that fell silent well after those that it finds unreachable. No ruling waits for them.
@@ -171,7 +174,7 @@ struct Report {
                     self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
                     self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
                     self.complete, self.refusing, self.misfit, self.erring, self.partners,
-                    self.detoured, self.was_sent_away);
+                    self.detoured, self.was_sent_away, self.untried, self.has_progressed);
   }
 };
 

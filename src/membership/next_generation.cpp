@@ -128,7 +128,8 @@ Succession draw_succession(const Findings& known, const Wishes& wishes, const Ru
   }
   succession.taken_along = stranded_by_the_hand_over(known, succession);
   // A newcomer would be left to begin the job again.
-  if (succession.news.ends_the_job()) succession.applicants.clear();
+  if (succession.news.ends_the_job() || succession.news.is_beyond_newcomers)
+    succession.applicants.clear();
   if (model == nullptr) model = &ruling;
   // No member is left to be told.
   if (succession.lost.count() == known.roster.size()) return succession;
@@ -163,8 +164,8 @@ bool has_waited_enough(const Findings& known, const Wishes& wishes, const Succes
     });
   };
   return !wishes.replacements_due || deadline.has_come(*wishes.replacements_due, now) ||
-         holds_up_a_hand_over(known, succession) || is_complete() ||
-         (deadline.has_come(wishes.unexpected_due, now) && !is_any_expected());
+         succession.news.is_beyond_newcomers || holds_up_a_hand_over(known, succession) ||
+         is_complete() || (deadline.has_come(wishes.unexpected_due, now) && !is_any_expected());
 }
 
 }  // namespace relay

@@ -79,6 +79,10 @@ enum class Misfit : std::uint8_t {
   strange
 };
 
+/// Which of its outermost calls of run_with_recovery() a process has come to. A newcomer begins
+/// with the first, and only a restore can tell that the others are in another.
+enum class RecoveryCall : std::uint8_t { first, first_restores, later, later_has_restored };
+
 /// How a process stands towards a regroup, and what its agent wants of the next.
 struct RecoveryFlags {
   static constexpr int any_number = std::numeric_limits<int>::max();
@@ -88,7 +92,13 @@ struct RecoveryFlags {
     return !would_give_up && (will_recover || has_checkpoints || generation > 0);
   }
 
+  /// A newcomer would add its part of the first phase to this process's.
+  bool is_beyond_newcomers() const {
+    return call == RecoveryCall::later && (will_recover || would_give_up);
+  }
+
   // The process writes these.
+  std::atomic<RecoveryCall> call = RecoveryCall::first;
   SharedFlag has_checkpoints;
   /// It is in run_with_recovery(), which has regroups left.
   SharedFlag will_recover;

@@ -72,6 +72,8 @@ struct RegroupNews {
   std::optional<Cause> late_abort{};
   /// Files have been loaded since the start, so any newcomer must catch up.
   bool has_late_files = false;
+  /// As in RecoveryFlags, so nobody is admitted.
+  bool is_beyond_newcomers = false;
 
   bool is_only_of_leavers() const { return asks_for_hand_over && !goes_on; }
   bool ends_the_job() const { return is_only_of_leavers() && !has_notice; }
@@ -84,13 +86,14 @@ struct RegroupNews {
     awaits_catch_up |= other.awaits_catch_up;
     has_notice |= other.has_notice;
     has_late_files |= other.has_late_files;
+    is_beyond_newcomers |= other.is_beyond_newcomers;
     keep_least(late_abort, other.late_abort);
   }
   bool operator==(const RegroupNews&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware, self.goes_on,
                     self.has_checkpoints, self.awaits_catch_up, self.has_notice, self.late_abort,
-                    self.has_late_files);
+                    self.has_late_files, self.is_beyond_newcomers);
   }
 };
 
