@@ -85,7 +85,8 @@ void Calling::try_signing(bool with_a_look) const {
 bool Calling::is_call_due() const {
   const Duration interval = time_between_calls();
   const bool backs_off =
-      interval > path.trips.allowance() && now < path.dialer.call().made_at + interval;
+      (interval > path.trips.allowance() && now < path.dialer.call().made_at + interval) ||
+      (path.may_only_be_slow(now) && !close_check.is_pending());
   return path.dialer.may_dial(now) && !backs_off && needs_call() &&
          !path.signing.awaits_trial(context.scouts, path.trips, now);
 }

@@ -182,6 +182,7 @@ void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
   peer.status.has_lost_a_write =
       now - peer.path.trips.time_to_reply() >= peer.status.pending_since && outbound.is_up() &&
       !outbound.connection()->has_no_room();
+  peer.status.may_only_be_slow = peer.path.may_only_be_slow(now);
   judge(peer, now);
   peer.status.worked_at = last_worked_at(peer, now);
   peer.roll_answerer.answer_if_held_up(peer.path, peer.status, peer.context->latency, now);

@@ -19,6 +19,10 @@ struct Path {
   Time woken_at{};
 
   const Timing& timing() const { return trips.timing(); }
+  bool may_only_be_slow(Time now) const {
+    return outbound.is_up() && !outbound.is_all_acknowledged() &&
+           now - trips.time_to_deliver(now) < outbound.unacknowledged_since();
+  }
   /// After a pause of this agent, for a new call to be answered.
   Duration time_to_try_again() const { return look_interval + trips.allowance(); }
   bool is_just_after_waking(Time time) const { return time < woken_at + time_to_try_again(); }

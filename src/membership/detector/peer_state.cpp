@@ -42,6 +42,7 @@ void PeerState::note_acknowledgement(Time waiting_since, Time now) {
   const bool is_same_delay = call.is_ringing() && call.taken_at > written_at;
   if (written_at >= path.woken_at && !is_same_delay)
     path.trips.note(now - std::max(written_at, waiting_since));
+  if (written_at >= path.woken_at) path.trips.note_delivery(now - waiting_since, now);
   outbound.set_backed_off(outbound.connection()->keeps_back_off() &&
                           path.inbound.heard_at() < written_at &&
                           now - written_at > path.trips.allowance() &&

@@ -50,6 +50,8 @@ struct PeerStatus {
   Time pending_since = never;
   /// A write is not acknowledged by its second try, and not for want of room.
   bool has_lost_a_write = false;
+  /// But others have lately taken about as long, and were acknowledged.
+  bool may_only_be_slow = false;
   /// Until then, the network may have been why nothing came from it.
   Time troubled_at{};
   /// What a round trip has lately taken, if that is more than on any fast network.

@@ -18,6 +18,12 @@ void RoundTrips::note(Duration round_trip) {
   recent_.front() = round_trip;
 }
 
+void RoundTrips::note_delivery(Duration took, Time now) {
+  if (took < timing_->least_allowance / 2 + fast_round_trip) return;
+  time_to_deliver_ = std::min(std::max(3 * took, time_to_deliver(now)), timing_->timeout / 4);
+  slow_until_ = now + timing_->timeout;
+}
+
 Duration RoundTrips::time_to_mend() const {
   const Duration least = std::ranges::min(recent_);
   return least == Duration::max() ? 0s : round_trips_to_mend * excess_of(least);

@@ -13,6 +13,8 @@ class RoundTrips {
   explicit RoundTrips(const Timing& timing) : timing_(&timing) {}
 
   void note(Duration round_trip);
+  /// A write has been acknowledged after that time, on the connection that it was made on.
+  void note_delivery(Duration took, Time now);
 
   const Timing& timing() const { return *timing_; }
   Duration last() const { return last_; }
@@ -29,6 +31,9 @@ class RoundTrips {
   /// What a network that is always slow adds to the timeout, so that a cut which heals in time is
   /// seen to have healed.
   Duration time_to_mend() const;
+  /// For so long a write may only be slow, as another has lately been. A queue fills and empties,
+  /// so quick round trips in between don't count. More calls and detours would only fill it.
+  Duration time_to_deliver(Time now) const { return now < slow_until_ ? time_to_deliver_ : 0s; }
   /// The timeout on this path.
   Duration limit() const { return timing_->timeout + time_to_mend(); }
 
@@ -38,6 +43,8 @@ class RoundTrips {
   const Timing* timing_;
   Duration last_{};
   Duration latency_{};
+  Duration time_to_deliver_{};
+  Time slow_until_{};
   /// The last few, as far as there have been any.
   std::array<Duration, 3> recent_{Duration::max(), Duration::max(), Duration::max()};
 };

@@ -23,8 +23,8 @@ PeerStatus better_of(const PeerStatus& direct, PeerStatus routed) {
 /// A paused peer that has no room is late for a moment, and would have none for a third either.
 bool Detour::calls_for_a_third(const PeerStatus& direct) const {
   return is_troubled(direct) &&
-         (!direct.is_connected || direct.has_lost_a_write || direct.may_take_no_data ||
-          direct.is_held_up || direct.is_unreachable());
+         (!direct.is_connected || (direct.has_lost_a_write && !direct.may_only_be_slow) ||
+          direct.may_take_no_data || direct.is_held_up || direct.is_unreachable());
 }
 
 void Detour::note_parcel(AgentId third, Time now) {
@@ -74,10 +74,11 @@ Time Detour::timeout_ends_at(Duration timeout, const Search& search, Time now) c
 
 bool Detour::review(const PeerStatus& direct, DirectPaths& paths, Search& search, Time now) {
   if (route_ && route_->has_failed(paths, now)) {
+    // Each new route repeats everything, which a peer that all thirds keep losing has no room for.
+    is_wanted_ = !route_->has_third_lost_the_peer() || ++lost_routes_ == 1;
     route_.reset();
     lost_at_ = now;
-    is_wanted_ = true;
-    search.hurry();
+    if (is_wanted_) search.hurry();
   }
   if (is_troubled(direct)) troubled_at_ = now;
   if (!is_troubled(direct)) lost_at_ = now;
@@ -92,7 +93,9 @@ bool Detour::review(const PeerStatus& direct, DirectPaths& paths, Search& search
     is_ruled_out_ = false;
   }
 
-  const Time wanted_at = lost_at_ + time_to_call_again + 2 * direct.latency;
+  const Duration back_off = time_to_call_again * (1 << std::min(2 * lost_routes_, 8));
+  const Time wanted_at =
+      lost_at_ + std::min(back_off, paths.context.timing.timeout / 4) + 2 * direct.latency;
   const bool was_wanted = is_wanted_;
   is_wanted_ = !route_ && calls_for_a_third(direct) && (was_wanted || is_due_ || now >= wanted_at);
   if (!route_ && !is_wanted_ && now < wanted_at) paths.context.step_by(wanted_at);

@@ -64,6 +64,8 @@ class Detour {
   /// When the direct path was last seen in trouble, and since when no route has stood in for it.
   Time troubled_at_;
   Time lost_at_;
+  /// Those whose thirds have lost the peer.
+  int lost_routes_ = 0;
   bool is_wanted_ = false;
   bool has_had_parcel_ = false;
   std::optional<Time> answered_at_;

@@ -66,7 +66,7 @@ bool Route::is_paused(Time since, Time now) {
 bool Route::has_failed(DirectPaths& paths, Time now) const {
   const detector::Peer* const third = paths.find(third_);
   return third == nullptr || (third->status().is_absent() && !paths.is_serving_leaver(*third)) ||
-         !sighting_.is_sound || now - paths.patience_with(third_) >= unanswered_since_;
+         has_third_lost_the_peer() || now - paths.patience_with(third_) >= unanswered_since_;
 }
 
 void Route::step(DirectPaths& paths, Time now) {

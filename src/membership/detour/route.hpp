@@ -26,6 +26,7 @@ class Route {
   bool is_paused(Time since, Time now);
 
   bool is_broken() const { return is_broken_; }
+  bool has_third_lost_the_peer() const { return !sighting_.is_sound; }
   /// The third has lost the peer, is out of reach, or does not answer.
   bool has_failed(DirectPaths& paths, Time now) const;
   /// Sends what has gathered, or asks for news if that is due.
