@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 
 #include "relay/state/detail/feed.hpp"
@@ -26,6 +25,11 @@ class Keeper {
   void restore();
   void keep_new_containers();
   void commit();
+  /// For a call of run_resumable() that ends with the phase before `end`.
+  void note_call(std::uint64_t end);
+  /// Call it if nothing has been committed since the restore. If an earlier attempt has got through
+  /// that call's first phase, the commit has all that precedes the call. It undoes the repetition.
+  void undo_what_was_repeated(std::uint64_t end, bool is_first_call);
   /// Runs a resumable phase and commits it.
   void run_feed(const detail::Feed& feed);
 
@@ -45,8 +49,9 @@ class Keeper {
   class Restorer;
   class Snapshotter;
 
-  /// While the containers have half of a phase, any update outside run_resumable() is misuse.
-  void guard_half_of_phase();
+  /// If the containers have half of a phase, it is misuse to use them outside run_resumable().
+  void close_half_of_phase();
+  void open_parts();
   void commit_phase();
   void follow_commit();
   void resume(const detail::Feed& feed);
@@ -63,10 +68,6 @@ class Keeper {
   Duration last_cost_{};
   /// The slices have stopped for a notice that still stands, and no hand-over has followed.
   bool is_notice_stale_ = false;
-  /// By the number of a guarded container: how many updates this process had sent it.
-  using SentByNumber = std::map<std::size_t, std::uint64_t>;
-  /// The Updates' hook holds it only weakly, since they may outlive this.
-  std::shared_ptr<SentByNumber> guarded_;
 };
 
 }  // namespace relay::state

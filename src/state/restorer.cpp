@@ -113,6 +113,7 @@ void Keeper::Restorer::run() {
   contents_.count_restore();
   if (store_.untold_error) std::rethrow_exception(store_.untold_error);
   store_.restored_in = job_.generation();
+  store_.has_outlived_its_attempt = false;
   if (store_.lineage != 0 && !job_.custody().names.contains(store_.number))
     require_told_to_resume(store_);
   take_name(job_.custody(), store_);
@@ -191,8 +192,10 @@ RestorePlan Keeper::Restorer::make_plan(std::span<const Inventory> inventories,
                                         const MergedReports& reports) {
   const StoreSummary held = summarize(inventories, reports);
   if (directory_) disk_.discard_stale_first_state(held);
-  RestorePlan plan = plan_restore(inventories, held, directory_,
-                                  {store_.options, encode_owners(*updates_.partition_map())});
+  RestorePlan plan =
+      plan_restore(inventories, held, directory_,
+                   {store_.options, encode_owners(*updates_.partition_map()),
+                    choose_domains(sites_of(job_), copies_in(store_.options)).count()});
   // Another job may have published it just before the claim was replaced.
   if (plan.choice.source == Source::disk) disk_.take_up(plan.written);
   // After the choice, which may be a commit whose publisher did not live to sync its name.
@@ -293,7 +296,7 @@ FirstContents Keeper::Restorer::agree_on_first_contents(const RestorePlan::Choic
 }
 
 void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
-  committer_.go_on_with(choice.next_serial, choice.goes_back, agree_on_first_contents(choice));
+  committer_.go_on_with(choice, agree_on_first_contents(choice));
   store_.first_state = choice.first_state;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.
@@ -336,20 +339,20 @@ bool Keeper::Restorer::restore_once(bool may_hold_blocks) {
   std::vector<bool> is_dealt;
   for (const detail::KeptPart* const part : contents_.parts())
     is_dealt.push_back(part != &LaterContainers::stand_in());
-  Dealer dealer{job_, store_, contents_.parts(), std::move(is_dealt), choice, tasks};
+  Dealer dealer{job_,   store_, contents_.parts(), std::move(is_dealt), Stage::start_of_phase,
+                choice, tasks};
+  std::vector<Dealer::Task> set_aside;
   if (choice.has_shards()) {
     follow_owners(choice);
     dealer.make_room(*updates_.partition_map());
     if (choice.uses_memory()) repair(exchange_, store_, choice.manifest, orders);
     times_.note("repairing");
-    for (const Dealer::Task& task : tasks) {
-      if (contents_.later().is_unmade(choice.manifest.container_of(task.shard)))
-        contents_.later().set_aside(
-            {.shard = task.shard, .bytes = dealer.bytes_of(task, directory_)});
-    }
     dealer.deal_out(exchange_, directory_);
+    for (const Dealer::Task& task : tasks)
+      set_aside.push_back({.shard = task.shard, .bytes = dealer.bytes_of(task, directory_)});
     times_.note("dealing");
   }
+  contents_.restored().take(choice, std::move(set_aside));
   // A job that was killed may have left two commits, and there may be no room for a third.
   if (directory_ && job_.rank() == 0) directory_->remove_older(disk_.claim());
 
@@ -359,6 +362,7 @@ bool Keeper::Restorer::restore_once(bool may_hold_blocks) {
   } else {
     commit_anew(choice, dealer);
   }
+  committer_.note_restored_contents(dealer.digests());
   times_.note("saving");
   return choice.must_weigh_again;
 }
@@ -387,8 +391,9 @@ void Keeper::Restorer::add_sequel(const RestorePlan::Choice& choice) {
 void Keeper::Restorer::commit_anew(const RestorePlan::Choice& choice, Dealer& dealer) {
   if (choice.first_contents && !choice.first_contents->has_entries) committer_.expect_no_entries();
   // What has been dealt out is not freed before the disk has had its turn.
-  HeldCommit& commit =
-      committer_.save_anew(committer_.start(choice.manifest.phases, choice.half_done));
+  HeldCommit started = committer_.start(choice.manifest.phases, choice.half_done);
+  if (choice.has_shards()) std::ranges::copy(choice.manifest.later, started.manifest.later.begin());
+  HeldCommit& commit = committer_.save_anew(std::move(started));
   if (directory_ && !choice.uses_disk() && commit.manifest.is_worth_writing()) {
     if (choice.is_written || commit.manifest.is_untouched()) {
       disk_.try_to_replace(commit);

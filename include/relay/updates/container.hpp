@@ -5,7 +5,6 @@
 #include <bit>
 #include <concepts>
 #include <cstddef>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <type_traits>
@@ -114,8 +113,8 @@ class Container {
   }
 
   /// For a key that this process owns: applies the update without sending it, so that the next read
-  /// of local() sees it. Only while the part is walked does it wait. Another process's key is
-  /// misuse.
+  /// of local() sees it. While the part is walked it waits, for the first read after the walk.
+  /// Another process's key is misuse.
   void update_here(const Key& key, const Argument& argument) {
     update_here([&](auto update) { update(key, argument); });
   }
@@ -127,8 +126,14 @@ class Container {
   Rank owner(const Key& key) const { return part_.place_of(key).owner; }
 
   /// This process's part. It changes only inside this process's own calls during a phase.
-  Part& local() { return part_; }
-  const Part& local() const { return part_; }
+  Part& local() {
+    kept_.require_open();
+    return part_;
+  }
+  const Part& local() const {
+    kept_.require_open();
+    return part_;
+  }
 
   /// The conveyor's bound, the overflow cap and the combiner. The contents come on top.
   std::size_t memory_bound_bytes() const {
@@ -160,7 +165,7 @@ class Container {
     if (const auto rule = detail::merge_rule_of<Update, Value>(operation_)) {
       chute_.allow_merging(*rule);
     }
-    part_.walk_guard().attach();
+    part_.walk_guard().attach(chute_, [this] { in_place_.check_placement(); });
     chute_.add_holder(part_.buffered_table());
     chute_.add_holder(in_place_);
     if constexpr (commutes) chute_.add_holder(*stripe_locks_);
@@ -180,6 +185,9 @@ class Container {
   }
 
   detail::KeptPart& kept_part() { return kept_; }
+  void reserve_share_of(std::uint64_t keys) requires detail::CanErase<Part> {
+    part_.reserve_share_of(keys);
+  }
 
  private:
   template <detail::Gatherable Source>
@@ -207,7 +215,7 @@ class Container {
   template <bool IsPossible, typename Member>
   using OnlyIf = std::conditional_t<IsPossible, std::optional<Member>, std::monostate>;
 
-  using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>>;
+  using Update = detail::UpdateRecord<Key, Argument, detail::is_erasable<Operation>, is_counting>;
   using Applier = detail::ArrivalApplier<Part, Operation, Update>;
 
   static Update erasure_of(const detail::Place<Key>& place) {
@@ -234,9 +242,7 @@ class Container {
     const Job& job = chute_.updates().job();
     chute_.add_holder(replicas_.emplace(job, part_, chute_, has_no_cap));
     if constexpr (may_send_runs) {
-      const auto receive_run = [this](const detail::Records& updates) {
-        chute_.receive(Arrivals<Update>{updates});
-      };
+      const auto receive_run = [this](const detail::Records& updates) { receive_pulled(updates); };
       const auto pass_on = [this](const detail::Records& others) { sort_out_helped(others); };
       const auto push_ones = [this](const std::uint64_t* keys, const Rank* owners,
                                     std::size_t count) {
@@ -339,17 +345,23 @@ class Container {
     } else if constexpr (is_counting) {
       return sort_out_helped(batch);
     }
-    chute_.receive(Arrivals<Update>{batch});
+    receive_pulled(batch);
+  }
+
+  /// They are counted afterwards, when they are in the cache.
+  void receive_pulled(const detail::Records& records) {
+    chute_.receive(Arrivals<Update>{records});
+    chute_.count_pulled(records);
   }
 
   void sort_out_helped(const detail::Records& records) {
-    const Arrivals<Update> batch{records};
-    if (replicas_->is_plain(records)) return chute_.receive(batch);
-    replicas_->sort_out(batch, [&](const Arrivals<Update> own) { chute_.receive(own); });
+    if (replicas_->is_plain(records)) return receive_pulled(records);
+    replicas_->sort_out(Arrivals<Update>{records},
+                        [&](const Arrivals<Update> own) { chute_.receive(own); });
+    chute_.count_pulled(records);
   }
 
   [[gnu::noinline, gnu::flatten]] void take_in(const Arrivals<Update> batch, Operation& operation) {
-    if (commutes && divert_ && divert_(batch)) return;
     const detail::WalkGuard::Applying applying{part_.walk_guard()};
     chute_.work_flag().raise();
     Applier{part_, operation, chute_.work_flag()}.apply(batch,
@@ -362,7 +374,7 @@ class Container {
   /// Whether the program allows that, or can't tell.
   bool may_reorder_keys_ = false;
   detail::PartChute<Update> chute_;
-  detail::UpdatesInPlace<Part, Update> in_place_{part_, chute_};
+  detail::UpdatesInPlace<Part, Operation, Update> in_place_{part_, chute_};
   detail::KeptPart kept_ = detail::describe_part<Operation>(part_, chute_);
   typename detail::CombinerFor<Operation, Key, Value>::Type combiner_;
   OnlyIf<is_counting, detail::Replicas<Part>> replicas_;
@@ -373,8 +385,6 @@ class Container {
   OnlyIf<may_send_runs, detail::CountsInRuns> runs_;
   std::shared_ptr<detail::StripeLocks> stripe_locks_ =
       commutes ? std::make_shared<detail::StripeLocks>() : nullptr;
-  /// Set in the turn of a thread that applies arrivals afterwards. Returns whether it took them.
-  std::function<bool(Arrivals<Update>)> divert_;
   detail::HandleAnchor anchor_{chute_.updates()};
 };
 
