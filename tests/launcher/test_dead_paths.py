@@ -49,6 +49,8 @@ class DeadPaths(GatedTest):
         result = self.give_order("drain", [0])
         self.assertEqual(result.returncode, 1)
         self.assertIn("reach each other only through this host", result.stderr)
+        # Nor is any other host of the same command.
+        self.assertEqual(self.give_order("drain", [0, 1]).returncode, 1)
         self.release()
         self.assert_ends(8)
 
