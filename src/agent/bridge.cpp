@@ -71,8 +71,8 @@ class Bridge::Worker {
 
  private:
   struct Detour {
-    Detour(os::Poller& poller, Order order, Time now)
-        : hosts(order.hosts), pipe(poller, std::move(order.caller), order.target, now) {}
+    Detour(os::Poller& poller, Order order, bool is_full, Time now)
+        : hosts(order.hosts), pipe(poller, std::move(order.caller), order.target, is_full, now) {}
 
     std::pair<AgentId, AgentId> hosts;
     DetourPipe pipe;
@@ -115,8 +115,9 @@ class Bridge::Worker {
     }
     for (Order& order : orders) {
       try {
-        if (std::ssize(detours_) < order.capacity || make_way(now)) {
-          detours_.emplace_back(poller_, std::move(order), now);
+        const bool is_full = std::ssize(detours_) >= order.capacity;
+        if (!is_full || make_way(now)) {
+          detours_.emplace_back(poller_, std::move(order), is_full, now);
         } else {
           order.caller->move_to(poller_);
           order.caller->send(wire::encode(DetourAnswer{.is_full = true}));

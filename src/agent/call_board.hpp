@@ -28,6 +28,8 @@ class CallBoard {
     std::atomic<Time> scouted_at;
     /// When a direct call last got through after trouble.
     std::atomic<Time> healed_at;
+    /// When a third last had no room for a detour there.
+    std::atomic<Time> crowded_at;
     /// A time after which its agent is known to have run.
     std::atomic<Time> ran_at;
   };
@@ -56,7 +58,7 @@ class CallBoard {
  private:
   struct Layout {
     Totals totals;
-    std::array<Entry, 1160> entries;
+    std::array<Entry, 1023> entries;
   };
 
   Layout& layout() { return *reinterpret_cast<Layout*>(memory_.bytes().data()); }

@@ -23,9 +23,10 @@ constexpr int round_trips_in_a_turn = 8;
 }  // namespace
 
 DetourPipe::DetourPipe(os::Poller& poller, std::unique_ptr<Channel> caller,
-                       const os::Address& target, Time now)
+                       const os::Address& target, bool is_third_full, Time now)
     : poller_(poller),
       target_address_(target),
+      is_third_full_(is_third_full),
       caller_(std::move(caller)),
       to_target_{.socket = os::Socket::open(target)},
       next_look_(now + DetourCall::longest_try + caller_->socket().peer_signs().round_trip),
@@ -73,7 +74,8 @@ bool DetourPipe::call_target(Time now) {
   if (outcome == os::Connecting::in_progress && now < next_look_) return true;
 
   const bool is_bridged = outcome == os::Connecting::connected;
-  caller_->send(wire::encode(DetourAnswer{is_bridged, outcome == os::Connecting::refused}));
+  caller_->send(wire::encode(
+      DetourAnswer{is_bridged, outcome == os::Connecting::refused, is_bridged && is_third_full_}));
   if (!is_bridged || !caller_->is_flushed()) return false;
   caller_->leave_poller();
   to_caller_.socket = std::move(*caller_).dismantle_to_plain();

@@ -20,7 +20,7 @@ class DetourPipe {
  public:
   /// `caller` is open, and in no poller. Throws without descriptors or memory.
   DetourPipe(os::Poller& poller, std::unique_ptr<Channel> caller, const os::Address& target,
-             Time now);
+             bool is_third_full, Time now);
   DetourPipe(const DetourPipe&) = delete;
   DetourPipe& operator=(const DetourPipe&) = delete;
   ~DetourPipe();
@@ -58,6 +58,7 @@ class DetourPipe {
 
   os::Poller& poller_;
   os::Address target_address_;
+  bool is_third_full_;
   /// Until it has been answered.
   std::unique_ptr<Channel> caller_;
   Leg to_caller_;

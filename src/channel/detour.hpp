@@ -30,7 +30,8 @@ struct DetourAnswer {
   bool is_bridged = false;
   /// The target's host says that nobody listens there.
   bool is_refused = false;
-  /// The third has no descriptors for it now, and soon will.
+  /// The third has no descriptors left, so detours take turns. If this is bridged, another has made
+  /// way for it.
   bool is_full = false;
 
   static auto fields(auto& self) {
@@ -62,6 +63,8 @@ class DetourCall {
 
   /// Call after every wait on the poller.
   State step();
+  /// See DetourAnswer.
+  bool is_third_full() const { return answer_ && answer_->is_full; }
   /// Until take().
   os::Socket& socket() { return channel_->socket(); }
   /// Once it is bridged. The socket is connected, and can be given to Channel::dial().

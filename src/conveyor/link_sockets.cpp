@@ -20,6 +20,7 @@ class TcpSource final : public StreamSource {
   bool has_peer_let_go() const override {
     return redialer_->has_news() && redialer_->has_peer_let_go();
   }
+  bool is_crowded() const override { return redialer_->is_crowded(); }
   std::optional<Connection> take() override {
     auto connection = redialer_->has_news() ? redialer_->take() : std::nullopt;
     if (!connection) return std::nullopt;

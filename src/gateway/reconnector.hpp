@@ -23,6 +23,7 @@ class Reconnector {
            (has_asked_ || source_->has_news() || transport_.breakage() != LinkFault::none);
   }
   bool has_peer_let_go() const { return source_->has_peer_let_go(); }
+  bool is_crowded() const { return source_->is_crowded(); }
 
   void note_health(Stream::Health health, Time now);
   /// Returns whether the transport has a new connection.

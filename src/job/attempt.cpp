@@ -69,6 +69,7 @@ bool Attempt::may_wait_for_its_third(Time now) const {
 void Attempt::follow_detour(Time now) {
   using enum DetourCall::State;
   const DetourCall::State state = detour_state_ = detour_->step();
+  is_third_full_ = detour_->is_third_full();
   if (state == bridged) {
     ticket_.reset();
     return greet(std::move(*std::exchange(detour_, nullptr)).take());
@@ -94,6 +95,7 @@ void Attempt::follow_channel(Time now) {
   if (state == unreachable || state == refused) {
     stage_ = state == refused ? Stage::refused : Stage::unreachable;
   } else if (channel_->is_closed() || has_died(now)) {
+    was_cut_off_waiting_ = stage_ != Stage::testing && !channel_->was_put_off();
     stage_ = channel_->was_put_off() ? Stage::put_off : Stage::cut_off;
   } else if (stage_ == Stage::testing) {
     if (test_delay(now) >= time_for_a_test) stage_ = Stage::cut_off;

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "job/messages.hpp"
 #include "job/switchboard.hpp"
@@ -42,6 +43,10 @@ class Attempt {
   bool has_ended() const { return stage_ > Stage::introduced; }
   /// Of a detour: whether it will get further or end by itself.
   bool has_time_limit() const { return stage_ == Stage::connecting || stage_ == Stage::testing; }
+  /// It was cut off while it waited for the peer, which may only be paused.
+  bool was_cut_off_waiting() const { return was_cut_off_waiting_; }
+  /// Says once that its third has no descriptors left.
+  bool take_crowding() { return std::exchange(is_third_full_, false); }
   const AgentAddress* third() const { return third_; }
   /// When it began, began its test, or was introduced.
   Time since() const { return since_; }
@@ -89,6 +94,8 @@ class Attempt {
   /// The kernel at the other end acknowledges nothing, which no pause explains.
   bool is_stuck_ = false;
   bool keeps_alive_ = false;
+  bool is_third_full_ = false;
+  bool was_cut_off_waiting_ = false;
 };
 
 }  // namespace relay

@@ -53,6 +53,7 @@ bool Dialer::may_detour() const {
 std::optional<Dialer::Answer> Dialer::step(Time now) {
   for (Attempt& attempt : attempts_) {
     attempt.step(now);
+    if (attempt.take_crowding()) path().note_crowding(now);
     if (attempt.stage() != Stage::answered) continue;
     note_success(attempt, now);
     return Answer{attempt.take_answer(), attempt.take_channel(), attempt.third()};
@@ -90,7 +91,7 @@ void Dialer::note_success(const Attempt& attempt, Time now) {
 
 bool Dialer::judge(const Attempt& attempt, Time now) {
   const AgentAddress* const third = attempt.third();
-  const Stage stage = attempt.stage();
+  Stage stage = attempt.stage();
   if (third != nullptr && switchboard_.thirds.is_paused(*third)) {
     path().owe(*third);
     return true;
@@ -101,6 +102,11 @@ bool Dialer::judge(const Attempt& attempt, Time now) {
   if (!attempt.has_ended()) return false;
 
   if (stage == Stage::put_off || stage == Stage::cut_off) ending_ = stage;
+  // Its turn was over, which says nothing against the peer.
+  if (third != nullptr && attempt.was_cut_off_waiting() && path().is_crowded(now)) {
+    stage = Stage::crowded_out;
+    ending_ = Stage::put_off;
+  }
   if (stage != Stage::put_off && stage != Stage::crowded_out) note_failure(attempt, now);
   if (third != nullptr) {
     judge_detour(*third, stage, now);

@@ -67,6 +67,9 @@ class HostPath {
   void note_failure(const AgentAddress& third, Time now);
   /// It is paused or has no room, and so must be tried again before anybody is reported.
   void owe(const AgentAddress& third) { owed_.insert(third.id); }
+  void note_crowding(Time now) { shared_.crowded_at = now; }
+  /// Whether its detours have lately had to take turns, so that any may end without a fault.
+  bool is_crowded(Time now) const { return now < shared_.crowded_at.load() + timeout_; }
   /// Whether the leads and enough others have failed since then, and none is owed.
   bool is_exhausted(Time since, Time now) const;
   bool awaits_a_paused_third() const;

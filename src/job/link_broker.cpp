@@ -202,8 +202,10 @@ std::optional<std::map<LinkId, LinkParts>> LinkBroker::collect(Time now) {
 void LinkBroker::keep(LinkId id, LinkParts& parts, Time now) {
   const auto third = thirds_.find(id);
   const LinkKeeper::Route route{parts.is_detour, third != thirds_.end() ? third->second : nullptr};
-  const auto keeper =
-      keepers_.try_emplace({*conveyor_, id}, context_, id.peer, hello_for(id), route, now).first;
+  const auto keeper = keepers_
+                          .try_emplace({*conveyor_, id}, context_, id.peer, hello_for(id), route,
+                                       parts.socket(), now)
+                          .first;
   parts.redialer = keeper->second.make_redialer();
 }
 

@@ -77,7 +77,8 @@ bool LinkCall::is_host_silent(Time now) const {
 
 /// Every host may be asking about the same slow one, and the questions share its link.
 Duration LinkCall::rest_on_a_slow_path(Time now) const {
-  return std::min(4 * dialer_.usual_delay(now), timeout() / 4);
+  const Duration delay = dialer_.usual_delay(now);
+  return delay < longest_query_interval ? 0s : std::min(4 * delay, timeout() / 4);
 }
 
 Duration LinkCall::query_interval() const {

@@ -19,17 +19,21 @@ constexpr Duration shortest_time_to_follow = 5s;
 /// Five to be bridged, and two each for the challenge, the verdict, the test and the Hello.
 constexpr int round_trips_of_a_detour = 13;
 constexpr Duration time_to_answer = 2s;
+constexpr Duration time_to_take_up = 1s;
 
 }  // namespace
 
-LinkKeeper::LinkKeeper(Context& context, Rank peer, const Hello& hello, Route route, Time now)
+LinkKeeper::LinkKeeper(Context& context, Rank peer, const Hello& hello, Route route,
+                       const os::Socket& socket, Time now)
     : context_(context),
       peer_(peer),
       hello_(hello),
       box_(std::make_shared<RedialBox>(context.generation.wake_control_thread)),
       route_(route),
       stood_at_(now),
-      has_had_trouble_(route.is_detour) {}
+      has_had_trouble_(route.is_detour) {
+  if (route.is_detour) detour_.emplace(socket.descriptor());
+}
 
 std::optional<os::Socket> LinkKeeper::take_given_back() {
   std::optional<os::Socket> socket = box_->take_given_back();
@@ -48,8 +52,11 @@ Time LinkKeeper::was_free_at(Time now) const {
 }
 
 void LinkKeeper::step(Time now) {
-  // The link has counted the time in which a third that might bridge it was paused.
-  if (context_.switchboard.thirds.is_any_paused())
+  end_old_detour(now);
+  const bool is_crowded = route_.is_detour && context_.switchboard.path_to(host()).is_crowded(now);
+  box_->set_crowded(is_crowded);
+  // The link has counted the time in which a third that might bridge it was paused, or full.
+  if (is_crowded || context_.switchboard.thirds.is_any_paused())
     may_give_up_at_ = now + context_.switchboard.timeouts.timeout;
   if (box_->take_giving_up() && now >= may_give_up_at_ && !std::exchange(is_given_up_, true))
     context_.for_agent.emplace_back(DeadLink{peer_});
@@ -75,6 +82,15 @@ void LinkKeeper::step(Time now) {
     if (!call_) continue_changing_route(now);
   }
   if (call_) continue_call(now);
+}
+
+/// A program may compute for any time, and the third takes a detour that stands for a dead path.
+void LinkKeeper::end_old_detour(Time now) {
+  if (!old_detour_) return;
+  const Time due = stood_at_ + time_to_take_up;
+  if (now < due) return context_.switchboard.wake_by(due);
+  if (box_->has_untaken_news()) old_detour_->trigger();
+  old_detour_.reset();
 }
 
 void LinkKeeper::begin_call(Time now) {
@@ -133,8 +149,7 @@ Duration LinkKeeper::time_to_follow() const {
 }
 
 bool LinkKeeper::is_left_behind(Time now) const {
-  const std::optional<Time> since =
-      context_.switchboard.detoured_since(context_.generation.roster.members.agent_of(peer_));
+  const std::optional<Time> since = context_.switchboard.detoured_since(host());
   return since && !route_.is_detour && stood_at_ < *since && now < *since + time_to_follow();
 }
 
@@ -222,6 +237,9 @@ void LinkKeeper::welcome(const Hello& hello, std::unique_ptr<Channel> channel, T
 
 void LinkKeeper::adopt(Number number, std::unique_ptr<Channel> channel, Route route,
                        bool is_peer_away, Time now) {
+  if (!box_->has_untaken_news()) old_detour_ = detour_;
+  detour_.reset();
+  if (route.is_detour) detour_.emplace(channel->socket().descriptor());
   number_ = number;
   route_ = route;
   stood_at_ = now;

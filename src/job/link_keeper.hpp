@@ -15,6 +15,7 @@
 #include "job/redial_box.hpp"
 #include "link/doorbell.hpp"
 #include "link/link.hpp"
+#include "os/socket_abort.hpp"
 #include "os/usage.hpp"
 
 namespace relay {
@@ -39,8 +40,9 @@ class LinkKeeper {
     const AgentAddress* third = nullptr;
   };
 
-  /// `hello` is the one that this end would send for the first connection.
-  LinkKeeper(Context& context, Rank peer, const Hello& hello, Route route, Time now);
+  /// `hello` is the one that this end would send for the first connection, which is `socket`.
+  LinkKeeper(Context& context, Rank peer, const Hello& hello, Route route, const os::Socket& socket,
+             Time now);
   LinkKeeper(const LinkKeeper&) = delete;
   LinkKeeper& operator=(const LinkKeeper&) = delete;
 
@@ -69,6 +71,8 @@ class LinkKeeper {
     auto operator<=>(const Number&) const = default;
   };
 
+  AgentId host() const { return context_.generation.roster.members.agent_of(peer_); }
+  void end_old_detour(Time now);
   bool wants_call(Time now);
   bool is_needed() const;
   void begin_call(Time now);
@@ -95,6 +99,10 @@ class LinkKeeper {
   Route route_;
   Time stood_at_;
   bool is_life_judged_ = false;
+  /// If it is a detour.
+  std::optional<os::SocketAbort> detour_;
+  /// One that the link still has, since its program has yet to take up the next connection.
+  std::optional<os::SocketAbort> old_detour_;
 
   /// The highest that either end has used, and this end's last.
   std::uint64_t highest_count_ = 0;

@@ -38,6 +38,8 @@ class RedialBox::LinksEnd final : public Redialer {
 
   bool has_peer_let_go() const override { return box_->has_peer_let_go_; }
 
+  bool is_crowded() const override { return box_->is_crowded_.load(std::memory_order_relaxed); }
+
   void give_back(os::Socket socket) override {
     const std::scoped_lock lock{box_->mutex_};
     if (box_->has_news_) return;

@@ -26,6 +26,7 @@ class RedialBox {
   bool has_untaken_news() const { return has_news_; }
   bool take_giving_up() { return has_given_up_ && has_given_up_.exchange(false); }
   std::optional<os::Socket> take_given_back();
+  void set_crowded(bool is_crowded) { is_crowded_.store(is_crowded, std::memory_order_relaxed); }
   /// Both answer what was asked, and must be followed by a ring of the doorbell.
   void put(NewConnection connection);
   void note_let_go();
@@ -44,6 +45,7 @@ class RedialBox {
   std::atomic<bool> is_abandoned_ = false;
   std::atomic<bool> has_given_up_ = false;
   std::atomic<bool> has_given_back_ = false;
+  std::atomic<bool> is_crowded_ = false;
 };
 
 }  // namespace relay

@@ -47,6 +47,8 @@ class Redialer {
   virtual std::optional<NewConnection> take() = 0;
   /// The peer has destroyed this conveyor. That is final.
   virtual bool has_peer_let_go() const = 0;
+  /// Detours to the peer take turns, so a link that has nothing to send should do without one.
+  virtual bool is_crowded() const { return false; }
 
   /// The link is done with its connection, which may serve another. It must be in no poller.
   virtual void give_back(os::Socket socket) = 0;

@@ -31,6 +31,7 @@ class StreamSource {
   virtual bool has_news() const = 0;
   virtual std::optional<Connection> take() = 0;
   virtual bool has_peer_let_go() const = 0;
+  virtual bool is_crowded() const { return false; }
   virtual void give_back(std::unique_ptr<Stream> /*stream*/) {}
 };
 

@@ -7,8 +7,8 @@ import time
 import unittest
 
 import programs
-from healing_test import Hosts, address_of
-from jam_test import enter_own_network
+from healing_test import TIMEOUT_S, Hosts, address_of
+from jam_test import enter_own_network, paused
 from slow_switch import SlowSwitch
 
 # As in src/job/call_budget.hpp, at the default timeout.
@@ -86,6 +86,9 @@ class Descriptors(Hosts):
         resource.prlimit(self.launchers[2].pid, resource.RLIMIT_NOFILE, (160, 160))
         self.cut(0, 1)
         self.wait_for_detours(2, [(0, 1)])
+        # A call that waits for a paused process loses its turn too.
+        with paused(self.pids[6:12]):
+            time.sleep(3 * TIMEOUT_S)
         results = self.assert_finishes()
         self.assertRegex(results[2].stderr, r"h2 has descriptors for only 20 detours.*ulimit")
 

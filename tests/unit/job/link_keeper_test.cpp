@@ -587,6 +587,21 @@ TEST_F(KeptConnectionTest, LinksThatAreSoonOverFindOutThatThePathHasHealed) {
   EXPECT_LT(links, 100);
 }
 
+// Or the third would go on taking the path for dead, and refuse to be drained.
+TEST_F(LinkKeeperTest, ADetourEndsWithTheFaultThoughBothProgramsCompute) {
+  const auto is_bridged = [&] {
+    return std::ranges::any_of(
+        thirds, [](const Third& third) { return !third.bridge->paths_served(never).empty(); });
+  };
+  make_detour();
+  ASSERT_TRUE(comes_true(is_bridged));
+  parent.is_computing = child.is_computing = true;
+  parent.heal();
+  EXPECT_TRUE(comes_true([&] { return !is_bridged(); }));
+  parent.is_computing = child.is_computing = false;
+  EXPECT_TRUE(comes_true([&] { return are_joined_by(/*is_detour=*/false); }));
+}
+
 TEST_F(LinkKeeperTest, APausedThirdIsChangedUnasked) {
   thirds.back().is_paused = true;
   make_detour();
