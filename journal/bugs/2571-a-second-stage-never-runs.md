@@ -8,4 +8,4 @@
 
 **Fix.** A `State` [remembers the ends of its calls](../2571-a-resumable-call-names-its-phase.md), and refuses one that can never run, or that would leave a gap.
 
-**Tests.** `ChosenPhases.ACallThatCanNeverRunIsRefused` and `python.test_slice_call`. One line of `python.test_state` ran an empty loop after a resumable call. It now runs that loop after the program's own commits, which stays legal. `python.test_troubles` had one too, which never had a turn, and now leaves it out.
+**Tests.** `ChosenPhases.ACallThatCanNeverRunIsRefused` and `python.test_slice_call`. One line of `python.test_state` ran an empty loop after a resumable call. It now runs that loop after the program's own commits, which stays legal. `python.test_troubles` had two, which never had a turn, and now leaves them out.

@@ -19,7 +19,7 @@ PLUMBING = {"place_of", "value_at", "answer_at", "walk_guard", "whereabouts_of",
             "drop_entries", "buffered_table", "operator", "bool",
             "erase_at", "initial", "reserve_share_of", "settle",
             "is_packed", "packed_bytes", "readable_runs", "runs", "seal_runs",
-            "has_only_grown",
+            "has_only_grown", "is_in_phase",
             "relay_fields", "relay_field_names", "relay_list_every_field"}
 
 

@@ -43,7 +43,7 @@ def meet_trouble(call, trouble):
 
         if call == "run_resumable":
             state.run_resumable(counts, 6, make, rounds=3)
-        for number in state.phases(3):
+        for number in () if call == "run_resumable" else state.phases(3):
             try:
                 with conveyor.stream([(job.rank, range(job.rank, 6, job.size))]) as arrivals:
                     for items, _ in arrivals:
