@@ -16,7 +16,7 @@ constexpr std::size_t buffer_bytes = 32 << 10;
 constexpr int most_transfers_in_a_step = 16;
 constexpr std::chrono::seconds look_interval = 1s;
 constexpr Duration longest_back_off = 4s;
-/// An end may take a second to notice that it has a new connection.
+constexpr Duration shortest_idleness = 100ms;
 constexpr Duration shortest_turn = 2s;
 constexpr int round_trips_in_a_turn = 8;
 
@@ -62,6 +62,11 @@ bool DetourPipe::step(Time now) try {
   return false;
 }
 
+bool DetourPipe::has_had_its_turn(Time now) const {
+  return is_bridged() && (now >= moved_at_ + shortest_idleness + 2 * round_trip_ ||
+                          now >= bridged_at_ + shortest_turn + round_trips_in_a_turn * round_trip_);
+}
+
 bool DetourPipe::Leg::has_stalled(Time now) {
   return stall_detector.look(socket.peer_signs(), now) == Stream::Health::stalled;
 }
@@ -81,9 +86,9 @@ bool DetourPipe::call_target(Time now) {
   to_caller_.socket = std::move(*caller_).dismantle_to_plain();
   caller_.reset();
   open(to_caller_);
-  const Duration round_trip =
+  round_trip_ =
       to_caller_.socket.peer_signs().round_trip + to_target_.socket.peer_signs().round_trip;
-  turn_ends_ = now + shortest_turn + round_trips_in_a_turn * round_trip;
+  bridged_at_ = moved_at_ = now;
   return true;
 }
 

@@ -29,8 +29,8 @@ class DetourPipe {
   bool step(Time now);
   Time deadline() const { return next_step_; }
   bool is_bridged() const { return !caller_; }
-  /// Whether its ends have had the time to shake hands, and to get something across.
-  bool has_had_its_turn(Time now) const { return now >= turn_ends_; }
+  /// Whether its ends have nothing more to say, or have had the time to get something across.
+  bool has_had_its_turn(Time now) const;
   /// When it last passed anything on.
   Time moved_at() const { return moved_at_; }
 
@@ -65,7 +65,9 @@ class DetourPipe {
   Leg to_target_;
   Time next_look_;
   Time next_step_;
-  Time turn_ends_ = never;
+  Time bridged_at_{};
+  /// Of both legs.
+  Duration round_trip_{};
   Time moved_at_{};
 };
 

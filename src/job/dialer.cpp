@@ -171,7 +171,9 @@ bool Dialer::can_afford_direct(Time now) {
   if (std::exchange(is_direct_free_, false) || request_.address.is_local()) return true;
   if (path().healed_at() > dialled_at_.value_or(began_)) return true;
   if (last_try_since_ && path().answers(began_, now)) return true;
-  if (request_.routes != Routes::back_to_direct) return pay(next_direct_, now);
+  // Calls on a path that is known to be dead must leave the budget to those through thirds.
+  if (request_.routes != Routes::back_to_direct && !(may_detour() && path().needs_detours(now)))
+    return pay(next_direct_, now);
   const bool may_scout = path().may_scout(next_direct_, now);
   has_paid_ |= may_scout;
   return may_scout;

@@ -68,6 +68,12 @@ void HostPath::note_third(const AgentAddress& third, Time now) {
   steps_ = 0;
 }
 
+bool HostPath::needs_detours(Time now) const {
+  const Time sought_at = std::max(shared_.bridged_at.load(), shared_.crowded_at.load());
+  return detoured_since_ || (agents_third_ != 0 && answers(Time{}, now)) ||
+         (sought_at > healed_at() && now < sought_at + timeout_);
+}
+
 bool HostPath::may_scout(Time waiting_since, Time now) {
   return scouts_.serve(waiting_since, now, [&] {
     if (now < shared_.scouted_at.load() + std::clamp<Duration>(timeout_ / 10, 1s, 5s) ||

@@ -55,6 +55,8 @@ class HostPath {
   void note_detour(Time now) { detoured_since_ = detoured_since_.value_or(now); }
   /// Since when calls have taken detours to or from that host, if the last did.
   std::optional<Time> detoured_since() const { return detoured_since_; }
+  /// Whether this process, its agent or a neighbour has lately needed one.
+  bool needs_detours(Time now) const;
   Time healed_at() const { return shared_.healed_at; }
   /// Whether this caller is the one to see if the direct path has healed.
   bool may_scout(Time waiting_since, Time now);

@@ -53,10 +53,9 @@ Time LinkKeeper::was_free_at(Time now) const {
 
 void LinkKeeper::step(Time now) {
   end_old_detour(now);
-  const bool is_crowded = route_.is_detour && context_.switchboard.path_to(host()).is_crowded(now);
-  box_->set_crowded(is_crowded);
+  box_->set_crowded(is_crowded(now));
   // The link has counted the time in which a third that might bridge it was paused, or full.
-  if (is_crowded || context_.switchboard.thirds.is_any_paused())
+  if (is_crowded(now) || context_.switchboard.thirds.is_any_paused())
     may_give_up_at_ = now + context_.switchboard.timeouts.timeout;
   if (box_->take_giving_up() && now >= may_give_up_at_ && !std::exchange(is_given_up_, true))
     context_.for_agent.emplace_back(DeadLink{peer_});
@@ -84,6 +83,10 @@ void LinkKeeper::step(Time now) {
   if (call_) continue_call(now);
 }
 
+bool LinkKeeper::is_crowded(Time now) const {
+  return route_.is_detour && context_.switchboard.path_to(host()).is_crowded(now);
+}
+
 /// A program may compute for any time, and the third takes a detour that stands for a dead path.
 void LinkKeeper::end_old_detour(Time now) {
   if (!old_detour_) return;
@@ -96,7 +99,9 @@ void LinkKeeper::end_old_detour(Time now) {
 void LinkKeeper::begin_call(Time now) {
   has_had_trouble_ = true;
   change_.reset();
-  call_at_ = std::min(call_at_, now + wait_before_a_call);
+  // A connection can't carry anything before the peer is back, and may lose its turn meanwhile.
+  const bool may_wait = is_peer_away_ && is_crowded(now);
+  call_at_ = std::min(call_at_, now + (may_wait ? time_to_take_up : wait_before_a_call));
   if (now < call_at_) return context_.switchboard.wake_by(call_at_);
   judge_life(now);
   using enum Dialer::Routes;
@@ -242,6 +247,7 @@ void LinkKeeper::adopt(Number number, std::unique_ptr<Channel> channel, Route ro
   if (route.is_detour) detour_.emplace(channel->socket().descriptor());
   number_ = number;
   route_ = route;
+  is_peer_away_ = is_peer_away;
   stood_at_ = now;
   is_life_judged_ = false;
   calls_back_until_ = {};

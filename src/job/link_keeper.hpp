@@ -72,6 +72,7 @@ class LinkKeeper {
   };
 
   AgentId host() const { return context_.generation.roster.members.agent_of(peer_); }
+  bool is_crowded(Time now) const;
   void end_old_detour(Time now);
   bool wants_call(Time now);
   bool is_needed() const;
@@ -99,6 +100,7 @@ class LinkKeeper {
   Route route_;
   Time stood_at_;
   bool is_life_judged_ = false;
+  bool is_peer_away_ = false;
   /// If it is a detour.
   std::optional<os::SocketAbort> detour_;
   /// One that the link still has, since its program has yet to take up the next connection.
