@@ -501,3 +501,26 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2203](2203-late-sigterm-ends-with-143.md) | A SIGTERM just before the job's end gives the exit code 143 |
 | [2205](2205-a-drain-counts-as-a-regroup.md) | A drain counts as a regroup |
 | [2302](2302-a-starved-lone-process-is-not-replaced.md) | A host's only process is not replaced after a lack of memory (open) |
+| [2600](2600-few-descriptors-hang-the-job.md) | A process with few descriptors left hangs the job after a regroup (open) |
+| [2601](2601-many-slices-crawl.md) | A phase of millions of slices crawls once one process lags (open) |
+| [2603](2603-notice-fails-the-last-collective.md) | A notice fails a collective that follows `run_with_recovery` (open) |
+| [2604](2604-pause-overflows-an-iterated-map.md) | A pause overflows an iterated map that gets messages (open) |
+| [2609](2609-erasure-passes-the-pause-limit.md) | The pause limit drops an owner of many lists (open) |
+| [2610](2610-clearing-up-passes-the-pause-limit.md) | The pause limit drops rank 0 while it removes an older commit (open) |
+| [2611](2611-backup-stops-reruns.md) | A supervised job does not start again from a backup of its commit (open) |
+| [2612](2612-full-disk-spends-the-name.md) | A full disk at the first start spends a supervised job's name (open) |
+| [2615](2615-old-checkpoint-must-be-writable.md) | `relay-kmer` refuses a read-only checkpoint of 08f545a7 (open) |
+| [2616](2616-archive-hides-commits.md) | A file named `commit-of-*` stops `relay inspect` and `Results` (open) |
+| [2617](2617-later-container-cannot-gain-a-name.md) | A job that resumes can't name a later container (open) |
+| [2618](2618-cpp-cannot-read-padded-keys.md) | C++ can't read what Python has committed with padding (open) |
+| [2619](2619-messages-pass-the-buffer-cap.md) | A map of messages holds far more than its `buffer_bytes` (open) |
+| [2620](2620-long-list-doubles.md) | A long list of wide elements takes twice its size (open) |
+| [2621](2621-restored-lists-keep-a-dead-copy.md) | Restored lists keep a dead copy of the part (open) |
+| [2622](2622-reading-a-part-takes-four-times-its-size.md) | Reading a changed part takes over four times its size (open) |
+| [2623](2623-changes-exceed-an-eighth.md) | Saved changes of a part of 1 to 8 MiB exceed an eighth (open) |
+| [2624](2624-count-ignores-the-directory.md) | `relay-kmer count` ignores the launcher's directory in silence (open) |
+| [2625](2625-endless-interval-commits-always.md) | The longest `commit_interval` commits after every slice (open) |
+| [2626](2626-refused-thread-is-not-replaced.md) | A script that is refused a thread is not replaced (open) |
+| [2627](2627-resume-any-overlooks-an-unnamed-commit.md) | With a new name, `--resume=any` starts afresh beside an unnamed commit (open) |
+| [2628](2628-resume-passes-a-mistyped-name.md) | `--resume=N` lets a job with a mistyped name start afresh (open) |
+| [2629](2629-inspect-misses-files.md) | `relay inspect` names only the first bad file of a part (open) |
