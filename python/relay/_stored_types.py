@@ -35,6 +35,29 @@ def dtype_of(text: str) -> Optional[np.dtype]:
     return None
 
 
+def sizes_of(text: str) -> set[int]:
+    """In bytes. Several if that depends on a struct's alignment, and none if nothing is known."""
+    return {size for size, _ in _sizes_and_alignments(text)}
+
+
+def _sizes_and_alignments(text: str) -> set[tuple[int, int]]:
+    if row := re.fullmatch(r"(.*)\[(\d+)\]", text):
+        return {(size * int(row[2]), step) for size, step in _sizes_and_alignments(row[1])}
+    if choice := re.fullmatch(r"(?:optional|variant)<(.*?)(?:; )?>", text):
+        union = {(0, 1)}
+        for member in _split(f"{choice[1]};"):
+            union = {(max(size, other), max(step, other_step)) for size, step in union
+                     for other, other_step in _sizes_and_alignments(member)}
+        # One more byte says which member it holds.
+        return {((size + step - 1) // step * step + step, step) for size, step in union}
+    dtype = dtype_of(text)
+    if dtype is None:
+        return set()
+    if dtype.kind != "V":
+        return {(dtype.itemsize, dtype.alignment)}
+    return {(dtype.itemsize, 1 << bit) for bit in range(32) if dtype.itemsize % (1 << bit) == 0}
+
+
 def _row_of(element: str, count: int) -> Optional[np.dtype]:
     if element == "char":
         return np.dtype(f"S{count}")

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from relay import _native  # type: ignore[attr-defined]
-from relay._stored_types import array_of, dtype_of
+from relay._stored_types import array_of, dtype_of, sizes_of
 from relay.counters import Entries
 from relay.errors import MisuseError
 from relay.lists import ListEntries
@@ -101,8 +101,7 @@ class Results:
         layout = _Layout(key_dtype is None, key, np.dtype(dtype), has_lists)
         if any(one.hasobject or one.itemsize == 0 for one in (layout.key, layout.element)):
             raise TypeError("a commit has only dtypes of a fixed size, and no objects")
-        recorded = _layout_of(container.type)
-        if recorded is not None and recorded.sizes() != layout.sizes():
+        if not _may_have(container.type, layout):
             raise MisuseError(f"the container {name_or_number!r} is {container.type}, which does "
                               "not fit these arguments")
         return SavedContainer(self._commit, container.number, layout)
@@ -113,13 +112,38 @@ class Results:
         return ContainerInfo(*self._commit.find(name_or_number))
 
 
-def _layout_of(description: str) -> Optional[_Layout]:
+class _Types(NamedTuple):
+    is_array: bool
+    key: str
+    element: str
+    has_lists: bool
+
+
+def _types_of(description: str) -> Optional[_Types]:
     parsed = _native.parse_container_type(description)
     if parsed is None:
         return None
-    is_array, key_type, value_type = parsed
-    if value_type.startswith("list<list<"):
+    is_array, key, value = parsed
+    if value.startswith("list<list<"):
         raise MisuseError(f"NumPy has no form for {description}. Read it in C++")
-    has_lists = value_type.startswith("list<")
-    key, element = dtype_of(key_type), dtype_of(value_type[5:-1] if has_lists else value_type)
-    return None if key is None or element is None else _Layout(is_array, key, element, has_lists)
+    has_lists = value.startswith("list<")
+    return _Types(is_array, key, value[5:-1] if has_lists else value, has_lists)
+
+
+def _layout_of(description: str) -> Optional[_Layout]:
+    types = _types_of(description)
+    if types is None:
+        return None
+    key, element = dtype_of(types.key), dtype_of(types.element)
+    if key is None or element is None:
+        return None
+    return _Layout(types.is_array, key, element, types.has_lists)
+
+
+def _may_have(description: str, layout: _Layout) -> bool:
+    types = _types_of(description)
+    if types is None:
+        return True
+    known = [(sizes_of(types.key), layout.key), (sizes_of(types.element), layout.element)]
+    return ((types.is_array, types.has_lists) == (layout.is_array, layout.has_lists)
+            and all(not sizes or dtype.itemsize in sizes for sizes, dtype in known))

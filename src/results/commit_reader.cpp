@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/encryption_key.hpp"
 #include "os/file.hpp"
 #include "os/text.hpp"
 #include "os/url.hpp"
@@ -24,6 +25,7 @@ using state::WrittenCommit;
 constexpr std::uint64_t most_reserved_per_stored_byte = 16;
 
 WrittenCommit newest_in(const Directory& directory) {
+  const os::ReadingResults reading;
   directory.require_own();
   std::optional<WrittenCommit> written = directory.newest();
   if (!written) throw Error(concat(directory.path().string(), " has no commit any more"));
@@ -90,6 +92,7 @@ std::string counted(std::uint64_t count, const char* noun) {
 }  // namespace
 
 std::vector<fs::path> folders_with_commits(const fs::path& directory) {
+  const os::ReadingResults reading;
   os::refuse_url_for_commits(directory.native());
   if (std::error_code unknown; !fs::is_directory(directory, unknown))
     throw Error(concat(directory.string(), " is no directory"));
@@ -113,6 +116,7 @@ CommitReader::CommitReader(const fs::path& folder)
       containers_(list_containers(written_)) {}
 
 CommitReader CommitReader::of_results(const fs::path& directory, bool allows_half_a_phase) {
+  const os::ReadingResults reading;
   const std::vector<fs::path> folders = folders_with_commits(directory);
   const bool asks_for_own = directory.filename() == "." && directory.has_parent_path();
   if (folders.size() > 1 && !(asks_for_own && folders.front() == directory)) {
@@ -167,6 +171,7 @@ const ContainerInfo& CommitReader::find_result(const ContainerId& id) const {
 }
 
 detail::Bytes CommitReader::read_shard(state::ShardId shard) const {
+  const os::ReadingResults reading;
   const Manifest& manifest = written_.manifest;
   try {
     return directory_.read_shard(manifest.serial, written_.writer, manifest.origin_of(shard),
@@ -178,6 +183,7 @@ detail::Bytes CommitReader::read_shard(state::ShardId shard) const {
 }
 
 void CommitReader::require_both_manifests() const {
+  const os::ReadingResults reading;
   try {
     directory_.require_both_manifests(written_);
   } catch (const Error&) {

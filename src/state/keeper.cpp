@@ -154,6 +154,7 @@ void Keeper::resume(const detail::Feed& feed) {
 void Keeper::commit_phase() {
   const Time began = Clock::now();
   committer_->commit_phase();
+  contents_->updates().note_commit();
   last_cost_ = Clock::now() - began;
 }
 

@@ -120,7 +120,7 @@ void Keeper::Restorer::run() {
   contents_.list_parts();
   const bool are_blocks_held = agree_on_store();
   if (restore_once(are_blocks_held)) restore_once(/*may_hold_blocks=*/true);
-  updates_.are_owners_settled_ = true;
+  updates_.owners_->are_settled = true;
   times_.report(job_, "the restore");
 }
 
@@ -180,10 +180,7 @@ MergedReports Keeper::Restorer::own_reports(const Censuses& censuses) {
   if (directory_) drop_out_on_error([&] { disk_.describe_directory(own); });
   own.knows_all_claims = own.commits.empty() && job_.first_generation() == 0;
   if (own.knows_all_claims) own.all_claims = job_.claims_heard();
-  own.needs_same_owners = updates_.are_owners_settled_;
-  for (const auto& [number, part] : updates_.kept_parts(/*is_scratch=*/true)) {
-    own.needs_same_owners |= part->follows_map && !part->is_as_made();
-  }
+  own.needs_same_owners = updates_.needs_same_owners();
   reports.set_own(encode(own));
   return reports;
 }
@@ -369,13 +366,7 @@ bool Keeper::Restorer::restore_once(bool may_hold_blocks) {
 
 void Keeper::Restorer::follow_owners(const RestorePlan::Choice& choice) {
   store_.spares.clear();
-  const detail::SharedPartitionMap map = decode_owners(choice.owners, job_.size());
-  updates_.partition_map_ = map;
-  for (const bool is_scratch : {false, true}) {
-    for (const auto& [number, part] : updates_.kept_parts(is_scratch)) {
-      if (part->follows_map) part->follow(map);
-    }
-  }
+  updates_.follow_owners(decode_owners(choice.owners, job_.size()));
 }
 
 void Keeper::Restorer::add_sequel(const RestorePlan::Choice& choice) {

@@ -7,7 +7,9 @@
 
 #include "api/abort_for_exception.hpp"
 #include "api/two_threads.hpp"
+#include "job/generation.hpp"
 #include "os/broken_invariant.hpp"
+#include "os/clock.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
 #include "relay/collectives/collectives.hpp"
@@ -65,6 +67,14 @@ detail::CostOfBytes Updates::cost_of_bytes_in(const Job& job) {
   if (job.node_count() == 1) return cheap;
   if (wish) return *wish ? dear : cheap;
   return job.has_several_addresses() || job.node_count() >= many_nodes ? to_be_measured : cheap;
+}
+
+std::shared_ptr<detail::JobOwners> Updates::owners_in(const Job& job) {
+  const std::scoped_lock lock{registry().mutex};
+  std::shared_ptr<detail::JobOwners>& owners = job.generation_->owners;
+  if (!owners)
+    owners = std::make_shared<detail::JobOwners>(detail::JobOwners{detail::fresh_map(job.size())});
+  return owners;
 }
 
 Updates::~Updates() {
@@ -154,10 +164,7 @@ std::map<std::size_t, const detail::KeptPart*> Updates::kept_parts(bool is_scrat
 
 std::uint64_t Updates::digest_of_unkept() const {
   std::uint64_t digest = 0;
-  const std::scoped_lock lock{registry().mutex};
-  for (const Updates* const each : registry().all) {
-    if (each->job_.process_ != job_.process_ || each->job_.generation_ != job_.generation_)
-      continue;
+  for (const Updates* const each : all_of_generation()) {
     for (const Chute* const chute : each->chutes_) {
       // Only a gather's questions have that reach.
       if (chute->reach_ == Reach::earlier) detail::digest_word(digest, chute->items_pulled());
@@ -168,6 +175,41 @@ std::uint64_t Updates::digest_of_unkept() const {
     }
   }
   return digest;
+}
+
+std::vector<const Updates*> Updates::all_of_generation() const {
+  const std::scoped_lock lock{registry().mutex};
+  std::vector<const Updates*> all = registry().all;
+  std::erase_if(all, [this](const Updates* each) { return each->owners_ != owners_; });
+  return all;
+}
+
+bool Updates::needs_same_owners() const {
+  if (owners_->are_settled) return true;
+  for (const Updates* const each : all_of_generation()) {
+    for (const Chute* const chute : each->chutes_) {
+      const detail::KeptPart* const part = chute->kept_part_;
+      if (part == nullptr || (each == this && !part->is_scratch)) continue;
+      if (part->follows_map && !part->is_as_made()) return true;
+    }
+  }
+  return false;
+}
+
+void Updates::follow_owners(const detail::SharedPartitionMap& map) {
+  owners_->map = map;
+  for (const Updates* const each : all_of_generation()) {
+    for (const Chute* const chute : each->chutes_) {
+      const detail::KeptPart* const part = chute->kept_part_;
+      if (part != nullptr && part->follows_map) part->follow(map);
+    }
+  }
+}
+
+void Updates::note_commit() const {
+  for (const Chute* const chute : chutes_) {
+    if (chute->at_commit_) chute->at_commit_();
+  }
 }
 
 bool Updates::is_in_phase() const {
@@ -223,7 +265,6 @@ void Updates::begin_phase_if_needed() {
 /// What one combiner lets go of may end up in another, which has already had its turn. That can go
 /// on for ever, as handlers can, so the others are served meanwhile and a failure ends it.
 void Updates::release_combiners() {
-  using Clock = std::chrono::steady_clock;
   // A turn in every round would look like a loop with nothing to do, and take naps.
   constexpr std::chrono::milliseconds turn_interval{1};
   Clock::time_point next_turn;

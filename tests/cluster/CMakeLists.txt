@@ -390,6 +390,12 @@ add_scenarios(light SHAPES 3:2:2 SCENARIOS
   PlantedErrors.ALostUpdateFailsThePhase
   PlantedErrors.ADoubledUpdateFailsThePhase
   PlantedErrors.AnAlteredKeyFailsThePhase)
+add_scenarios(light SHAPES 3:3:1 SCENARIOS
+  CalmOrNot.AKeyHasOneOwnerInEveryUpdates
+  CalmOrNot.AlsoInOneThatWasFilledBeforeTheRestore
+  CalmOrNot.AMapThatIsGivenAnEmptyPartKeepsItsOwners
+  CalmOrNot.AnArrayTakesNoPartThatIsPlacedInAnotherWay
+  CalmOrNot.AnswersMustBeTakenBeforeTheCommit)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Accessors.AnyOperationSeesPackedListsThatItsPartWasGiven
   Accessors.AWalkOverPackedListsSeesWhatItsBodyHasChanged

@@ -5,6 +5,7 @@ import unittest
 import numpy as np
 import relay
 from programs import clean_environment, launcher, program, run, temporary_folder
+from relay._stored_types import sizes_of
 from stored_formats import FORMATS, unpack
 
 
@@ -53,6 +54,9 @@ class OfACppProgram(unittest.TestCase):
         self.assertEqual(sum(part.values["is_set"].sum() for part in weights), 10)
         with self.assertRaisesRegex(relay.MisuseError, "does not fit"):
             self.results.open_as("counts", np.int64, key_dtype=np.uint64)
+        for dtype, more in ("V4", {}), ("V8", {"key_dtype": "u8"}), ("V8", {"has_lists": True}):
+            with self.assertRaisesRegex(relay.MisuseError, "does not fit"):
+                self.results.open_as("weights", dtype, **more)
         with self.assertRaisesRegex(relay.MisuseError, 'no container "other"'):
             self.results.open("other")
         with self.assertRaises(IndexError):
@@ -64,6 +68,14 @@ class OfACppProgram(unittest.TestCase):
             env=clean_environment(RELAY_RESUME="6"))
         with self.assertRaisesRegex(relay.Error, "has made a newer commit"):
             counts[0]
+
+
+class Sizes(unittest.TestCase):
+    def test_those_of_an_optional_and_a_variant_are_as_in_cpp(self):
+        for text, sizes in {"optional<float64>": {16}, "optional<char[3]>[2]": {8},
+                            "variant<char[5]; int32; >": {12}, "optional<optional<int16>>": {6},
+                            "optional<1S{a: int32 @0+32; 32 bits}>": {5, 6, 8}}.items():
+            self.assertEqual(sizes_of(text), sizes, text)
 
 
 class OfEveryFormat(unittest.TestCase):

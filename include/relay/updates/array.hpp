@@ -29,7 +29,7 @@ class ArrayPart {
 
   ArrayPart(const Job& job, std::uint64_t array_size,
             const detail::InitialValue<Value>& initial = {})
-      : walk_guard_(job),
+      : walk_guard_(job, array_size),
         layout_(detail::fresh_map(job.size()), job.rank(), array_size),
         table_(std::in_place, layout_.local_size(), initial, /*is_lazy=*/job.generation() > 0) {}
 
@@ -95,7 +95,7 @@ class ArrayPart {
       table_.settled() = table_.settled().as_made(layout.local_size());
       layout_ = layout;
     }
-    owners_guard_.attach(map);
+    walk_guard_.follow(map);
   }
 
  private:
@@ -107,7 +107,6 @@ class ArrayPart {
   }
 
   detail::WalkGuard walk_guard_;
-  detail::OwnersGuard owners_guard_;
   detail::ArrayLayout layout_;
   Buffered table_;
 };

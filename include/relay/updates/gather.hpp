@@ -40,7 +40,9 @@ class Gather {
                    return !batch.empty();
                  }}),
         questions_(updates, detail::Reach::earlier, detail::labelled<Question>(options),
-                   detail::Puller{[this](Conveyor<Question>& asked) { return answer(asked); }}) {}
+                   detail::Puller{[this](Conveyor<Question>& asked) { return answer(asked); }}) {
+    questions_.at_commit([this] { has_outlasted_a_commit_ = sheet_.next_number() > 0; });
+  }
 
   /// An answer may or may not reflect updates of the same phase. A list is read all at once.
   [[gnu::always_inline]] void ask(const Key& key) {
@@ -88,6 +90,7 @@ class Gather {
 
   /// After Updates::finish() has returned `done`: one answer for each key that was asked since the
   /// last take. A key that a hash map lacks is answered with the value that it would start as.
+  /// Throws MisuseError if a State has committed since one was asked.
   [[nodiscard]] std::vector<Value> take_answers() {
     auto taken = take();
     if constexpr (Item<Value>) {
@@ -139,7 +142,13 @@ class Gather {
       throw MisuseError(updates_.failure() ? "take_answers: the phase failed, so some are missing"
                                            : "take_answers: some are missing. Call finish() first");
     }
-    return sheet_.take();
+    typename Sheet::Answers answers = sheet_.take();
+    if (std::exchange(has_outlasted_a_commit_, false)) {
+      throw MisuseError(
+          "take_answers: some were asked for before the last commit, which does not keep them, so "
+          "they would be missing after a loss. Call finish() and take them before the commit");
+    }
+    return answers;
   }
 
   [[gnu::always_inline]] void reply_to(const Question& question, Rank asker, const Value* value) {
@@ -230,6 +239,7 @@ class Gather {
   const Part& part_;
   const detail::KeptPart& kept_;
   Sheet sheet_;
+  bool has_outlasted_a_commit_ = false;
   // In this order, because a handler may send only to what was made before it.
   detail::TypedChute<Reply> replies_;
   detail::TypedChute<Question> questions_;

@@ -205,8 +205,8 @@ class HashMapPart {
     if (size() > 0) table_.caught_up() = {};
   }
   void follow(const detail::SharedPartitionMap& map) {
-    owners_guard_.attach(map);
-    owners_ = detail::HashOwners{map};
+    walk_guard_.follow(map);
+    owners_.follow(map);
   }
   bool is_packed() const {
     if constexpr (has_lists) return table_.caught_up().is_packed();
@@ -256,7 +256,6 @@ class HashMapPart {
   }
 
   detail::WalkGuard walk_guard_;
-  detail::OwnersGuard owners_guard_;
   detail::HashOwners owners_;
   detail::InitialValue<Value> initial_;
   Buffered table_;

@@ -43,6 +43,13 @@ class Registration;
 class ThreadBatch;
 struct KeptPart;
 
+/// Who owns which keys. All Updates of a generation share it, so that a key has one owner in all.
+struct JobOwners {
+  SharedPartitionMap map;
+  /// A State has restored, and relies on the map.
+  bool are_settled = false;
+};
+
 enum class CostOfBytes : std::uint8_t { cheap, to_be_measured, dear };
 }  // namespace detail
 
@@ -102,7 +109,7 @@ class Updates {
   /// For containers. Any thread may ask.
   bool is_in_phase() const;
   /// For containers: who owns which keys. Only a State's restore changes it.
-  const detail::SharedPartitionMap& partition_map() const { return partition_map_; }
+  const detail::SharedPartitionMap& partition_map() const { return owners_->map; }
   /// For containers: whether to spend the cores' time on sending fewer bytes.
   detail::CostOfBytes cost_of_bytes() const { return cost_of_bytes_; }
 
@@ -121,6 +128,15 @@ class Updates {
   /// Stands for what a phase can change here that its State does not keep: scratch containers, the
   /// questions of gathers, and the containers of the job's other Updates.
   std::uint64_t digest_of_unkept() const;
+
+  /// This one too.
+  std::vector<const Updates*> all_of_generation() const;
+  /// For a restore: whether anything that it does not replace has been placed by the map.
+  bool needs_same_owners() const;
+  /// Every container of the generation takes that map. What the State keeps is then void.
+  void follow_owners(const detail::SharedPartitionMap& map);
+  /// A State has committed a phase, which no later attempt makes again.
+  void note_commit() const;
 
   /// For a constructor, which has no way to drop what it was asked for. Throws MisuseError.
   void require_admitted(const detail::ThreadGuard::Entry& entry) const;
@@ -163,12 +179,11 @@ class Updates {
   void give_up_for_exception(const char* what);
 
   static detail::CostOfBytes cost_of_bytes_in(const Job& job);
+  static std::shared_ptr<detail::JobOwners> owners_in(const Job& job);
 
   Job job_;
   detail::CostOfBytes cost_of_bytes_ = cost_of_bytes_in(job_);
-  detail::SharedPartitionMap partition_map_ = detail::fresh_map(job_.size());
-  /// A State has restored, and relies on the map.
-  bool are_owners_settled_ = false;
+  std::shared_ptr<detail::JobOwners> owners_ = owners_in(job_);
   /// Set by a State that has an epoch of its own open beside the phase.
   std::function<void()> each_turn_;
   detail::ThreadGuard& thread_guard_;

@@ -187,7 +187,13 @@ TEST_F(Resuming, OrAQuestionToAGather) {
     if (state.restore() == Status::failed) return Status::failed;
     if (resume(state, counts, [&](Word slice) { lookup.ask(slice); }) == Status::failed)
       return Status::failed;
-    EXPECT_EQ(relay::Collectives{phases.job()}.all_reduce(lookup.take_answers().size()), slices);
+    Word has_asked = 0;
+    try {
+      static_cast<void>(lookup.take_answers());
+    } catch (const relay::MisuseError&) {
+      has_asked = 1;
+    }
+    EXPECT_GT(relay::Collectives{phases.job()}.all_reduce(has_asked), 0);
     return Status::done;
   }));
   expect_made_again(slices);

@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "relay/conveyor_base.hpp"
@@ -62,6 +63,9 @@ class Chute : public ConveyorClient {
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
+
+  /// It is called whenever a State of its Updates has committed a phase.
+  void at_commit(std::function<void()> call) { at_commit_ = std::move(call); }
 
   /// See update_sum.hpp. It needs a Pass or an Entry.
   [[gnu::always_inline]] void add_to_update_sum(std::uint64_t terms) { update_sum_ += terms; }
@@ -249,6 +253,7 @@ class Chute : public ConveyorClient {
   /// Counts the chutes that were made before this one.
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
+  std::function<void()> at_commit_;
   std::vector<Holder*> holders_{&arrivals_};
   Status status_ = Status::done;
   /// What the last advance() was told.

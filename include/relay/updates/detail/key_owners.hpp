@@ -25,8 +25,15 @@ class HashOwners {
       : map_(std::move(map)), fresh_ranks_(map_->is_fresh() ? map_->homes() : 0) {}
   // One that is moved from still has its map.
   HashOwners(const HashOwners&) = default;
-  HashOwners& operator=(const HashOwners&) = default;
+  /// A part that is given another's entries goes on placing keys as its container does.
+  // NOLINTNEXTLINE(cert-oop54-cpp)
+  HashOwners& operator=(const HashOwners& /*other*/) { return *this; }
   ~HashOwners() = default;
+
+  void follow(const SharedPartitionMap& map) {
+    map_ = map;
+    fresh_ranks_ = HashOwners{map}.fresh_ranks_;
+  }
 
   const SharedPartitionMap& map() const { return map_; }
 
@@ -89,25 +96,6 @@ class IndexOwners {
   /// A row times this is how far into its home it lies, in units of 2^-64.
   std::uint64_t row_scale_;
   bool is_fresh_;
-};
-
-/// Keeps a container's own part from being assigned one whose keys have other owners. It must come
-/// before the part's other members.
-class OwnersGuard {
- public:
-  OwnersGuard() = default;
-  OwnersGuard(const OwnersGuard& other) : map_(other.map_) {}
-  OwnersGuard& operator=(const OwnersGuard& other);
-  ~OwnersGuard() = default;
-
-  void attach(SharedPartitionMap map) {
-    map_ = std::move(map);
-    is_attached_ = true;
-  }
-
- private:
-  SharedPartitionMap map_;
-  bool is_attached_ = false;
 };
 
 }  // namespace relay::detail

@@ -1,6 +1,6 @@
 // Knows whether anything refers to a part's entries, which must then stay where they are. A
-// container does not test an owner's rank, so the guard also refuses to become the part of a job
-// of another size.
+// container does not test where its part's entries belong, so the guard also refuses it a part that
+// is placed in another way, or would be after a loss.
 #pragma once
 
 #include <cstdint>
@@ -11,6 +11,7 @@
 
 #include "relay/base/detail/thread_guard.hpp"
 #include "relay/job.hpp"
+#include "relay/updates/detail/partition_map.hpp"
 
 namespace relay::detail {
 
@@ -45,8 +46,9 @@ class WalkGuard {
     std::optional<ThreadGuard::Entry> entry_;
   };
 
-  explicit WalkGuard(const Job& job) : rank_(job.rank()), ranks_(job.size()) {}
-  WalkGuard(const WalkGuard& other) : rank_(other.rank_), ranks_(other.ranks_) {}
+  explicit WalkGuard(const Job& job, std::optional<std::uint64_t> array_size = std::nullopt)
+      : placement_{job.rank(), job.size(), array_size, nullptr} {}
+  WalkGuard(const WalkGuard& other) : placement_(other.placement_) {}
   /// Assign this before the rest of a part.
   WalkGuard& operator=(const WalkGuard& other);
   // They refuse a part that is in use. NOLINTBEGIN(performance-noexcept-move-constructor)
@@ -61,6 +63,8 @@ class WalkGuard {
     before_change_ = std::move(before_change);
   }
 
+  void follow(SharedPartitionMap map) { placement_.map = std::move(map); }
+
   /// Several threads may call this at once.
   [[nodiscard]] Walk walk() const { return token_; }
   bool is_walked() const { return token_.use_count() > 1; }
@@ -71,12 +75,20 @@ class WalkGuard {
   std::uint64_t erasures() const { return erasures_; }
 
  private:
+  struct Placement {
+    Rank rank;
+    Rank ranks;
+    std::optional<std::uint64_t> array_size;
+    /// Null for a cyclic array, and for a hash map's part that never was a container's.
+    SharedPartitionMap map;
+  };
+
   [[noreturn]] void reject(const char* call) const;
+  void require_placed_alike(const Placement& given) const;
 
   Walk token_ = std::make_shared<char>();
   std::uint64_t erasures_ = 0;
-  Rank rank_;
-  Rank ranks_;
+  Placement placement_;
   const Chute* chute_ = nullptr;
   std::function<void()> before_change_;
   bool is_applying_ = false;
