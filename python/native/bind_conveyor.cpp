@@ -74,7 +74,7 @@ class ConveyorHandle {
   }
 
   Statistics statistics() {
-    return session_.call([&] { return conveyor_->statistics(); });
+    return session_.look([&] { return conveyor_->statistics(); });
   }
 
  private:

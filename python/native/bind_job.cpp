@@ -62,7 +62,7 @@ void note_done(JobHandle& self) {
 }
 
 void check(const JobHandle& self) {
-  if (auto failure = self.session->call([&] { return self.job.failure(); })) {
+  if (auto failure = self.session->look([&] { return self.job.failure(); })) {
     throw JobFailed{*failure};
   }
 }

@@ -185,7 +185,7 @@ class StateHandle {
   }
 
   std::uint64_t phase() const {
-    return session_.call([&] { return keeping_->state.phase(); });
+    return session_.look([&] { return keeping_->state.phase(); });
   }
 
  private:

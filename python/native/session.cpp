@@ -110,7 +110,7 @@ void Session::start(std::function<void()> work, std::function<void(std::exceptio
   std::thread{[this, work = std::move(work), end = std::move(end)]() mutable {
     std::exception_ptr error;
     try {
-      const Turn turn = wait_for_turn([] {});
+      const Turn turn = wait_for_turn([] {}, BesideSlices::wait);
       run_deferred();
       std::exchange(work, nullptr)();
     } catch (...) {
@@ -128,10 +128,18 @@ void Session::set_making_slices(bool is_making) {
   throw MisuseError("run_resumable: another resumable phase is running in this process");
 }
 
-void Session::reject_if_making_slices() const {
-  if (slice_maker_.load() != std::this_thread::get_id()) return;
-  throw MisuseError(
-      "run_resumable: of the job, make(slice, add) may use only the add that it gets");
+void Session::reject_if_making_slices(BesideSlices beside) const {
+  const std::thread::id maker = slice_maker_;
+  const bool is_another = maker != std::this_thread::get_id();
+  if (maker == std::thread::id{} || (is_another && beside == BesideSlices::wait)) return;
+  throw MisuseError(concat("run_resumable: of the job, make(slice, add)",
+                           is_another ? " and other threads" : "",
+                           " may use only the add that it gets"));
+}
+
+void Session::set_lent(bool is_lent) {
+  const std::scoped_lock lock{lending_};
+  is_lent_ = is_lent;
 }
 
 void Session::leave(Job job) {
@@ -177,30 +185,55 @@ void Session::give_up(const Job& job, const std::string& how, Abandonment::Why w
 }
 
 void Session::abort(Job& job, const std::string& message) {
-  reject_if_making_slices();
+  reject_if_making_slices(BesideSlices::wait);
   abandonment_.note_wish_to_abort();
   const bool is_in_use = ::getpid() == process_id_ && !Turn{turn_, std::try_to_lock};
   const std::shared_ptr<Generation> latest = latest_.lock();
   if (is_in_use && latest) latest->ledger.raise_alarm({Reason::aborted, message});
   const WithoutGil released;
-  const Turn turn = wait_for_turn(check_signals);
+  const Turn turn = wait_for_turn(check_signals, BesideSlices::wait);
   // First, so that an epoch which was given up does not hide the message.
   job.abort(message);
   run_deferred();
 }
 
-Session::Turn Session::wait_for_turn(void (*meanwhile)()) {
-  if (::getpid() != process_id_) {
-    throw MisuseError("a forked process has no part in its parent's job. Use it in the parent");
-  }
-  reject_if_making_slices();
+Session::Turn Session::try_for_turn() {
+  const Turn place{queue_, signal_interval};
+  return place ? Turn{turn_, signal_interval} : Turn{};
+}
+
+void Session::reject_if_forked() const {
+  if (::getpid() == process_id_) return;
+  throw MisuseError("a forked process has no part in its parent's job. Use it in the parent");
+}
+
+Session::Turn Session::wait_for_turn(void (*meanwhile)(), BesideSlices beside) {
+  reject_if_forked();
   const Waiting waiting{waiting_threads_};
   while (true) {
-    if (const Turn place{queue_, signal_interval}) {
-      if (Turn turn{turn_, signal_interval}) return turn;
-    }
+    reject_if_making_slices(beside);
+    if (Turn turn = try_for_turn()) return turn;
     // With no lock held, because a signal handler may itself use the job.
     meanwhile();
+  }
+}
+
+Session::Turn Session::wait_to_look() {
+  reject_if_forked();
+  reject_if_making_slices(BesideSlices::wait);
+  for (;; check_signals()) {
+    if (slice_maker_.load() != std::thread::id{}) {
+      if (Turn borrowed{lending_}; is_lent_) return borrowed;
+      // A phase that has failed ends before its make does.
+      if (Turn turn{turn_, std::try_to_lock}) return turn;
+      std::this_thread::sleep_for(std::chrono::milliseconds{1});
+      continue;
+    }
+    const Waiting waiting{waiting_threads_};
+    if (Turn turn = try_for_turn()) {
+      run_deferred();
+      return turn;
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <chrono>
+#include <cstdint>
 #include <functional>
 #include <future>
 #include <memory>
@@ -72,6 +73,27 @@ class Session {
     return work();
   }
 
+  /// For work that only reads. Another thread's resumable phase lets it in, since that phase may be
+  /// waiting for this thread.
+  template <typename Work>
+  auto look(Work work) {
+    const WithoutGil released;
+    const Turn turn = wait_to_look();
+    return work();
+  }
+
+  /// While one exists, the resumable phase that has the turn leaves the job alone.
+  class Loan {
+   public:
+    explicit Loan(Session& session) : session_(session) { session_.set_lent(true); }
+    Loan(const Loan&) = delete;
+    Loan& operator=(const Loan&) = delete;
+    ~Loan() { session_.set_lent(false); }
+
+   private:
+    Session& session_;
+  };
+
   /// For work that waits for other processes. See run_interruptibly().
   template <typename Work>
   auto wait_for(Work work) {
@@ -124,7 +146,8 @@ class Session {
   /// Whether another thread is waiting for its turn.
   bool is_wanted() const { return waiting_threads_.load(std::memory_order_relaxed) > 0; }
 
-  /// While this thread makes the slices of a phase that has the turn, its calls are refused.
+  /// While this thread makes the slices of a phase that has the turn, its calls are refused. Those
+  /// of other threads are too, but for look() and abort().
   void set_making_slices(bool is_making);
 
   /// From then on, only what Python holds of the job keeps it alive.
@@ -148,8 +171,17 @@ class Session {
 
   explicit Session(Job job);
 
-  Turn wait_for_turn(void (*meanwhile)());
-  void reject_if_making_slices() const;
+  /// Whether to wait for the end of another thread's resumable phase, or to throw MisuseError.
+  enum class BesideSlices : std::uint8_t { refuse, wait };
+
+  Turn wait_for_turn(void (*meanwhile)(), BesideSlices beside = BesideSlices::refuse);
+  /// One try, which takes a short while.
+  Turn try_for_turn();
+  void reject_if_making_slices(BesideSlices beside = BesideSlices::refuse) const;
+  /// A turn of its own, or one that is lent.
+  Turn wait_to_look();
+  void set_lent(bool is_lent);
+  void reject_if_forked() const;
   void run_deferred();
 
   std::optional<Job> job_;
@@ -163,6 +195,9 @@ class Session {
   std::timed_mutex turn_;
   std::atomic<int> waiting_threads_ = 0;
   std::atomic<std::thread::id> slice_maker_ = std::thread::id{};
+  /// Held during a borrowed turn.
+  std::timed_mutex lending_;
+  bool is_lent_ = false;
   std::mutex deferring_;
   std::vector<std::function<void()>> deferred_;
 };

@@ -27,7 +27,11 @@ SliceFeed::Batch SliceFeed::take(Updates& updates) {
   const auto is_serving = [&] { return Clock::now() < end_of_service; };
   const auto has_news = [&] { return batch_ || why_given_up_ || updates.failure(); };
   Lock lock{mutex_};
-  while (!changed_.wait_for(lock, is_serving() ? turn_interval : signal_interval, has_news)) {
+  const auto await_news = [&] {
+    const Session::Loan loan{session_};
+    return changed_.wait_for(lock, is_serving() ? turn_interval : signal_interval, has_news);
+  };
+  while (!await_news()) {
     lock.unlock();
     if (is_serving() || updates.job().failure()) updates.begin_and_serve();
     lock.lock();

@@ -206,7 +206,7 @@ class TypedHandle final : public ContainerHandle {
     PaddedRows<Key> rows{keys};
     const Column<Key> column = rows.part(0, keys.size());
     std::vector<Rank> ranks(keys.size());
-    call([&] {
+    updates_.session->look([&] {
       for (std::size_t index = 0; index < ranks.size(); ++index) {
         ranks[index] = container_.owner(column[index]);
       }
@@ -224,7 +224,7 @@ class TypedHandle final : public ContainerHandle {
   }
 
   Statistics statistics() const override {
-    return call([&] { return container_.statistics(); });
+    return updates_.session->look([&] { return container_.statistics(); });
   }
 
   void reserve([[maybe_unused]] std::uint64_t keys) override {
@@ -281,7 +281,7 @@ class TypedHandle final : public ContainerHandle {
   }
 
   std::size_t peak_buffer_bytes() const override {
-    return call([&] { return container_.local().peak_buffer_bytes(); });
+    return updates_.session->look([&] { return container_.local().peak_buffer_bytes(); });
   }
 
  private:

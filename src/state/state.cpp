@@ -78,7 +78,7 @@ Status State::restore() {
   }
   // This one could then commit for it. A body that a loss has cut short is over, though.
   const State* const older = store_.state;
-  if (older != nullptr && (older->is_in_body_ || older->is_in_slice_) &&
+  if (older != nullptr && (older->is_in_body_ || older->updates_.is_in_slice_) &&
       store_.restored_in == updates_.job().generation())
     return refuse_in_body("restore of another State on the same Checkpoints");
   store_.state = this;
@@ -91,7 +91,8 @@ Status State::restore() {
 
 Status State::keep_new_containers() {
   require_restore("keep_new_containers");
-  if (is_in_slice_) throw MisuseError("keep_new_containers: call this before run_resumable");
+  if (updates_.is_in_slice_)
+    throw MisuseError("keep_new_containers: call this before run_resumable");
   return finish_phase_and([this] { keeper_->keep_new_containers(); });
 }
 
@@ -185,16 +186,16 @@ Status State::run_chosen(Until chosen, const PhaseRunner& run_phase) {
 Status State::run_feed(const detail::Feed& feed) {
   detail::Feed guarded = feed;
   guarded.make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
-    is_in_slice_ = true;
+    updates_.is_in_slice_ = true;
     try {
       feed.make_slice(slice, attempts);
     } catch (const detail::SliceBrake::Stop&) {
       // The phase has failed, as finish() will say.
     } catch (...) {
-      is_in_slice_ = false;
+      updates_.is_in_slice_ = false;
       throw;
     }
-    is_in_slice_ = false;
+    updates_.is_in_slice_ = false;
   };
   return commit_by("run_resumable", [&] { keeper_->run_feed(guarded); });
 }
@@ -222,7 +223,7 @@ const std::atomic<bool>& State::halt_flag() const {
 /// Not all processes need have a slice, so this must not wait for them. The exception ends the
 /// slice, and so aborts the job.
 void State::require_no_slice(const char* call) const {
-  if (!is_in_slice_) return;
+  if (!updates_.is_in_slice_) return;
   throw MisuseError(concat(call,
                            ": make of run_resumable can't make its own commit, since a restore "
                            "would skip the other slices. That call commits by itself"));

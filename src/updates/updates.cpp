@@ -90,6 +90,11 @@ Status Updates::finish() {
                              " is in a call on the same job. Wait for all threads first"));
   }
   reject_if_in_handler("finish");
+  if (is_in_slice_) {
+    throw MisuseError(
+        "finish: make of run_resumable can't call this, since the processes make different numbers "
+        "of slices. That call finishes the phase. Get a gather's answers in an earlier phase");
+  }
   if (std::ranges::any_of(combiners_, &CombinerBase::is_letting_go)) {
     throw MisuseError("finish: a combiner's send function can't call this");
   }

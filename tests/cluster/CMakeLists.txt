@@ -395,7 +395,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   CalmOrNot.AlsoInOneThatWasFilledBeforeTheRestore
   CalmOrNot.AMapThatIsGivenAnEmptyPartKeepsItsOwners
   CalmOrNot.AnArrayTakesNoPartThatIsPlacedInAnotherWay
-  CalmOrNot.AnswersMustBeTakenBeforeTheCommit)
+  CalmOrNot.AnswersMustBeTakenBeforeTheCommit
+  CalmOrNot.ASliceCanNotFinishThePhase)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Accessors.AnyOperationSeesPackedListsThatItsPartWasGiven
   Accessors.AWalkOverPackedListsSeesWhatItsBodyHasChanged

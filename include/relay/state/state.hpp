@@ -159,7 +159,6 @@ class State {
   /// The phases below this belong to earlier calls, whether those ran or skipped them.
   std::uint64_t end_of_calls_ = 0;
   bool is_in_body_ = false;
-  bool is_in_slice_ = false;
   bool was_restored_ = false;
   bool has_failed_ = false;
 };

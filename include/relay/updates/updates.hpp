@@ -31,6 +31,7 @@
 namespace relay {
 
 class Collectives;
+class State;
 template <typename Target>
 class ThreadHandle;
 
@@ -119,6 +120,7 @@ class Updates {
   friend class detail::CombinerBase;
   friend class detail::Registration;
   friend class detail::ThreadBatch;
+  friend class relay::State;
   friend class state::Keeper;
 
   enum class State { between_phases, in_phase, in_handler };
@@ -186,6 +188,8 @@ class Updates {
   std::shared_ptr<detail::JobOwners> owners_ = owners_in(job_);
   /// Set by a State that has an epoch of its own open beside the phase.
   std::function<void()> each_turn_;
+  /// A State is making a slice of a resumable phase.
+  bool is_in_slice_ = false;
   detail::ThreadGuard& thread_guard_;
   detail::WorkFlag work_flag_;
   /// In the order in which they were made.

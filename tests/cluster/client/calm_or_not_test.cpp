@@ -117,5 +117,18 @@ TEST_F(CalmOrNot, AnswersMustBeTakenBeforeTheCommit) {
   ASSERT_EQ(state.run(4, look_up), Status::done);
 }
 
+TEST_F(CalmOrNot, ASliceCanNotFinishThePhase) {
+  relay::Checkpoints checkpoints;
+  relay::Array<Word> counts{updates, keys};
+  relay::State state{checkpoints, updates};
+  const auto make = [](Word /*slice*/, relay::Updates& phases) {
+    static_cast<void>(phases.finish());
+  };
+  ASSERT_EQ(state.run_resumable(relay::Phase{0}, ranks + 1, make, updates), Status::failed);
+  EXPECT_EQ(job.failure().value().reason, relay::Reason::misuse);
+  EXPECT_THAT(job.failure().value().message, HasSubstr("finish: make of run_resumable"));
+  expect_recovery(ranks);
+}
+
 }  // namespace
 }  // namespace cluster
