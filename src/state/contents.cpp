@@ -153,6 +153,12 @@ std::uint64_t Keeper::Contents::digest() const {
   return digest;
 }
 
+std::uint64_t Keeper::Contents::digest_of_values() const {
+  Bytes bytes;
+  values_.save(bytes);
+  return checksum_of(bytes);
+}
+
 FirstContents Keeper::Contents::sum_up() const {
   const auto has_entries = [](const detail::KeptPart* part) { return part->plain_bytes() > 0; };
   FirstContents own{.digest = digest(), .has_entries = std::ranges::any_of(parts_, has_entries)};

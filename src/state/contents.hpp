@@ -49,6 +49,7 @@ class Keeper::Contents {
   std::uint64_t digest_of_places() const;
   /// The sum over the job does not depend on who owns which.
   std::uint64_t digest() const;
+  std::uint64_t digest_of_values() const;
   FirstContents sum_up() const;
 
   Updates& updates() const { return updates_; }

@@ -48,6 +48,16 @@ struct Attempt {
   std::vector<bool> was_lost() const;
 };
 
+/// A finished slice, and what a detail::Witness has seen of it.
+struct WitnessSlice {
+  std::uint64_t slice = 0;
+  /// 0 if the phase has no such slice.
+  std::uint64_t updates = 0;
+  std::uint64_t digest = 0;
+
+  bool operator==(const WitnessSlice&) const = default;
+};
+
 struct HalfDone {
   static constexpr std::uint64_t no_container = ~std::uint64_t{0};
 
@@ -66,13 +76,17 @@ struct HalfDone {
   std::uint64_t setting = 0;
   /// The sum of tally_of() over the slices that have really been made.
   std::uint64_t tally = 0;
+  WitnessSlice witness = {};
 
   static auto fields(auto& self) {
     return std::tie(self.container, self.slices, self.finished, self.attempts, self.has_start,
-                    self.setting, self.tally);
+                    self.setting, self.tally, self.witness);
   }
 
   bool empty() const { return finished.empty() && attempts.empty(); }
+  bool is_of_same_call(const HalfDone& other) const {
+    return container == other.container && slices == other.slices;
+  }
   /// Then a restore can only give the containers with half of a phase in them.
   bool lacks_start() const { return !empty() && !has_start; }
   /// What `tally` must be.

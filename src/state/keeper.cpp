@@ -66,7 +66,7 @@ void Keeper::close_half_of_phase() {
       updates.give_up(Reason::misuse,
                       concat("found that a container got other updates since the last commit, "
                              "which has half of a phase: ",
-                             Resumer::must_resume_alike));
+                             SliceLog::must_resume_alike));
     }
   };
 }
@@ -88,7 +88,7 @@ void Keeper::keep_new_containers() {
 void Keeper::commit() {
   contents_->require_unchanged();
   if (committer_->last()->manifest.half_done.lacks_start())
-    throw MisuseError(Resumer::must_resume_alike);
+    throw MisuseError(SliceLog::must_resume_alike);
   forecast_.end_phase();
   commit_phase();
   follow_commit();
@@ -120,33 +120,30 @@ void Keeper::undo_what_was_repeated(std::uint64_t end, bool is_first_call) {
 
 void Keeper::run_feed(const detail::Feed& feed) {
   contents_->require_unchanged();
-  try {
-    resume(feed);
-  } catch (const Snapshotter::ReplayDiffers&) {
-    if (job_.rank() == 0) {
-      os::log(os::LogLevel::warn,
-              "run_resumable: the slices gave another result than before the loss, so the phase "
-              "goes back to its last commit");
+  std::optional<SliceLog::WitnessVerdict> verdict;
+  while (true) {
+    try {
+      open_parts();
+      SliceLog slices{*store_, exchange_, *contents_, *committer_, feed, verdict};
+      Resumer resumer{job_,        *store_,   exchange_,        *contents_,
+                      *committer_, forecast_, is_notice_stale_, slices};
+      resumer.run(last_cost_, [this] { commit_phase(); });
+      break;
+    } catch (const SliceLog::WitnessVerdict& found) {
+      verdict = found;
+    } catch (const Snapshotter::ReplayDiffers&) {
+      if (job_.rank() == 0) {
+        os::log(os::LogLevel::warn,
+                "run_resumable: the slices gave another result than before the loss, so the phase "
+                "goes back to its last commit");
+      }
+      store_->has_failed_replay = true;
     }
-    store_->has_failed_replay = true;
     // They have what the program did to them before the call.
     Bytes values;
     contents_->values().save(values);
     restore();
     contents_->values().load(detail::Reader{values});
-    resume(feed);
-  }
-}
-
-void Keeper::resume(const detail::Feed& feed) {
-  open_parts();
-  Resumer resumer{job_,        *store_,   exchange_,        *contents_,
-                  *committer_, forecast_, is_notice_stale_, feed};
-  try {
-    resumer.run(last_cost_, [this] { commit_phase(); });
-  } catch (const EpochFailed&) {
-    resumer.note_failure();
-    throw;
   }
   follow_commit();
 }

@@ -47,6 +47,7 @@ class Keeper {
   class Committer;
   class Resumer;
   class Restorer;
+  class SliceLog;
   class Snapshotter;
 
   /// If the containers have half of a phase, it is misuse to use them outside run_resumable().
@@ -54,7 +55,6 @@ class Keeper {
   void open_parts();
   void commit_phase();
   void follow_commit();
-  void resume(const detail::Feed& feed);
 
   std::shared_ptr<Store> store_;
   Job job_;

@@ -78,7 +78,8 @@ void take_start_and_checks(Reader& reader, Manifest& manifest) {
   HalfDone& half_done = manifest.half_done;
   half_done.has_start = reader.take<std::uint8_t>() != 0;
   manifest.is_amid_call = reader.take<std::uint8_t>() != 0;
-  take_all(reader, half_done.setting, half_done.tally);
+  take_all(reader, half_done.setting, half_done.tally, half_done.witness.slice,
+           half_done.witness.updates, half_done.witness.digest);
   for (LaterContainer& later : manifest.later) later.is_restored = reader.take<std::uint8_t>() != 0;
   for (Piece& piece : manifest.pieces)
     take_all(reader, piece.contents.entries, piece.contents.digest);
@@ -173,7 +174,8 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
     put_all(body, later.description, later.operation, later.given_name, later.label,
             later.is_destroyed);
   }
-  put_all(body, half_done.has_start, manifest.is_amid_call, half_done.setting, half_done.tally);
+  put_all(body, half_done.has_start, manifest.is_amid_call, half_done.setting, half_done.tally,
+          half_done.witness.slice, half_done.witness.updates, half_done.witness.digest);
   for (const LaterContainer& later : manifest.later) put_all(body, later.is_restored);
   for (const Piece& piece : manifest.pieces)
     put_all(body, piece.contents.entries, piece.contents.digest);

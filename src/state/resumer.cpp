@@ -7,7 +7,6 @@
 #include <thread>
 #include <utility>
 
-#include "os/broken_invariant.hpp"
 #include "os/log.hpp"
 #include "os/text.hpp"
 #include "state/old_attempts.hpp"
@@ -33,7 +32,7 @@ std::int64_t milliseconds_of(Duration time) {
 
 Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& contents,
                          Committer& committer, CommitForecast& forecast, bool& is_notice_stale,
-                         const detail::Feed& feed)
+                         SliceLog& slices)
     : job_access_{job},
       job_(job),
       store_(store),
@@ -42,14 +41,11 @@ Keeper::Resumer::Resumer(Job& job, Store& store, Exchange& exchange, Contents& c
       committer_(committer),
       forecast_(forecast),
       is_notice_stale_(is_notice_stale),
-      feed_(feed),
+      slices_(slices),
+      feed_(slices.feed()),
+      half_done_(slices.half_done()),
       snapshots_(job, store, exchange, contents, committer, feed_),
-      makers_(contents.makers().begin(), contents.makers().end()) {
-  feed_.make_slice = [this, &feed](std::uint64_t slice, std::span<const detail::Skips> attempts) {
-    feed.make_slice(slice, attempts);
-    tally_ += tally_of({slice, slice + 1});
-  };
-}
+      makers_(contents.makers().begin(), contents.makers().end()) {}
 
 Keeper::Resumer::~Resumer() {
   job_access_.progress().end_slices();
@@ -72,6 +68,16 @@ void Keeper::Resumer::note_failure() {
 }
 
 void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& commit_phase) {
+  try {
+    run_to_the_end(likely_cost, commit_phase);
+  } catch (const EpochFailed&) {
+    note_failure();
+    throw;
+  }
+}
+
+void Keeper::Resumer::run_to_the_end(Duration likely_cost,
+                                     const std::function<void()>& commit_phase) {
   Standing standing = begin(likely_cost);
   if (!half_done_.attempts.empty()) {
     make_what_attempts_lack(half_done_.attempts, contents_.receipts(), feed_, place(),
@@ -102,7 +108,6 @@ void Keeper::Resumer::run(Duration likely_cost, const std::function<void()>& com
 }
 
 Standing Keeper::Resumer::begin(Duration likely_cost) {
-  take_up_call();
   StopReport first{.likely_cost = likely_cost,
                    .forbids_snapshots = !feed_.may_be_replayed || store_.has_failed_replay ||
                                         store_.phase_of_dear_replay == committer_.phases() ||
@@ -111,19 +116,12 @@ Standing Keeper::Resumer::begin(Duration likely_cost) {
     first.snapshot = mark->id;
     first.setting_of_snapshot = mark->half_done.setting;
   }
-  if (store_.phase_of_last_call == committer_.phases())
-    first.changed_before_last_time = store_.changed_before_last_call;
   job_.show_life_during([&] {
-    first.changed_before = find_earlier_changes();
-    first.setting = digest_of_setting();
+    slices_.describe_call(first);
     unkept_at_start_ = digest_of_unkept();
   });
-  first.forbids_commits = first.changed_before != 0;
   Standing standing = compare_notes(first);
-  store_.phase_of_last_call = committer_.phases();
-  store_.changed_before_last_call = standing.changed_before;
-  half_done_.setting = standing.setting;
-  take_up_slices(standing);
+  slices_.take_up_slices(standing);
   return standing;
 }
 
@@ -137,78 +135,25 @@ void Keeper::Resumer::heed_notice_after(const Standing& standing) {
 
 void Keeper::Resumer::replay_if_possible(const Standing& standing, CommitPace& pace) {
   if (!may_take_snapshots_ || standing.snapshot == StopMark::Id{}) return snapshots_.drop();
-  const auto [mark, time] = snapshots_.replay(half_done_, standing.snapshot, standing.holder);
-  half_done_ = mark.half_done;
+  const auto check = [this](const WitnessSlice& witness) {
+    try {
+      if (witness != half_done_.witness) slices_.check_witness(witness);
+    } catch (const SliceLog::WitnessVerdict&) {
+      snapshots_.drop();
+      throw Snapshotter::ReplayDiffers{};
+    }
+  };
+  const auto [mark, time] =
+      snapshots_.replay(half_done_, standing.snapshot, standing.holder, check);
+  slices_.go_on_from(mark.half_done);
   tell("is back at its snapshot after ", milliseconds_of(time), " ms");
   pace.go_on_from(mark.pace, time);
-}
-
-void Keeper::Resumer::take_up_call() {
-  half_done_.slices = feed_.slices;
-  if (feed_.part != nullptr) half_done_.container = contents_.index_of(*feed_.part);
-  if (half_done_.container == contents_.parts().size()) {
-    throw MisuseError("run_resumable: the container is scratch, or belongs to another Updates");
-  }
-  const HalfDone& committed = committer_.last()->manifest.half_done;
-  half_done_.has_start = !committed.lacks_start();
-  if (half_done_.has_start) return;
-  if (committed.container != half_done_.container || committed.slices != half_done_.slices)
-    throw MisuseError(must_resume_alike);
-  half_done_ = committed;
-  if (job_.rank() == 0) tally_ = committed.tally;
-}
-
-void Keeper::Resumer::take_up_slices(const Standing& standing) {
-  const HalfDone& committed = committer_.last()->manifest.half_done;
-  if (committed.empty() || !committed.has_start) return;
-  const char* difference = nullptr;
-  if (standing.changed_before != 0) difference = "a container has changed before the call";
-  if (committed.setting != half_done_.setting)
-    difference = "the State has other values or containers at the call";
-  if (committed.container != half_done_.container || committed.slices != half_done_.slices)
-    difference = "the call has another container or number of slices";
-  if (difference != nullptr) {
-    if (job_.rank() != 0) return;
-    return os::log(os::LogLevel::warn, "run_resumable starts phase ", committer_.phases(),
-                   " again, without its committed slices, since ", difference);
-  }
-  job_.show_life_during([this] { contents_.take_in_slices(exchange_); });
-  half_done_ = committed;
-  if (job_.rank() == 0) tally_ = committed.tally;
-}
-
-/// A commit of slices would keep such a change, and a program that resumes would make it again.
-std::uint64_t Keeper::Resumer::find_earlier_changes() {
-  std::uint64_t changed = 0;
-  for (const std::size_t container : contents_.containers()) {
-    if (committer_.is_as_committed(container)) continue;
-    changed |= std::uint64_t{1} << container % 64;
-    const bool is_named = contents_.parts()[container] == feed_.part;
-    const bool is_fed = is_named || feed_.part == nullptr;
-    if (!(is_fed && feed_.refuses_changes) && half_done_.finished.empty()) continue;
-    throw MisuseError(
-        concat("run_resumable: ", is_named ? "its" : "a",
-               " container got other updates since the last commit, or a write through local(), "
-               "which a loss would count twice. Make that change before the first restore, or "
-               "commit it in a phase of its own"));
-  }
-  return changed;
-}
-
-std::uint64_t Keeper::Resumer::digest_of_values() const {
-  Bytes values;
-  contents_.values().save(values);
-  return checksum_of(values);
-}
-
-std::uint64_t Keeper::Resumer::digest_of_setting() const {
-  return digest_of_values() + detail::hash_key(checksum_of(encode(contents_.containers())));
 }
 
 /// A commit of slices has none of this, nor what the phase does to the values. So a slice that
 /// changes any must be made again after a loss.
 std::uint64_t Keeper::Resumer::digest_of_unkept() const {
-  return digest_of_values() + contents_.updates().digest_of_unkept();
+  return contents_.digest_of_values() + contents_.updates().digest_of_unkept();
 }
 
 std::uint64_t Keeper::Resumer::place() const {
@@ -230,8 +175,15 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
   std::optional<ProgressWatch> watch;
   if (left > places)
     watch.emplace(exchange_, contents_.updates().each_turn_, pace, left / places, may_commit_);
+  // Slice 0 begins alike however the input is cut, so the witness is the last of the first round.
+  const bool makes_witness = watch && may_commit_ && slices_.wants_witness() && first + 1 == places;
   while (report.made < share && !job_.failure()) {
-    feed_.make_slice(half_done_.slice_left_at(first + report.made * places), {});
+    const std::uint64_t next = half_done_.slice_left_at(first + report.made * places);
+    if (makes_witness && report.witness.updates == 0) {
+      report.witness = slices_.make_as_witness(next);
+    } else {
+      feed_.make_slice(next, {});
+    }
     report.making = Clock::now() - began;
     ++report.made;
     job_access_.progress().note_slices(half_done_.slices - left, report.made);
@@ -280,9 +232,7 @@ void Keeper::Resumer::look_back(StopReport& report) {
 Standing Keeper::Resumer::compare_notes(StopReport own) {
   const Time now = Clock::now();
   store_.losses.add_work(now - std::exchange(counted_until_, now));
-  own.container = half_done_.container;
-  own.slices = half_done_.slices;
-  own.tally = tally_;
+  slices_.add_to(own);
   own.commit_interval = store_.options.commit_interval;
   own.notice_wait = forecast_.notice_wait();
   own.latency = exchange_.latency();
@@ -295,8 +245,7 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
         return encode(sum_up(all.by_rank<StopReport>(), makers_, half_done_));
       }));
 
-  half_done_.finished = standing.finished;
-  check_tally(standing.tally);
+  slices_.note_stop(standing);
   job_access_.progress().note_slices(half_done_.slices - half_done_.slices_left(), 0);
   snapshots_.note_stop(standing.digest);
   store_.losses.learn_from(standing.losses);
@@ -319,14 +268,6 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
     return !std::ranges::binary_search(standing.stragglers, rank);
   });
   return standing;
-}
-
-void Keeper::Resumer::check_tally(std::uint64_t tally) {
-  half_done_.tally = tally;
-  if (tally == half_done_.tally_of_finished()) return;
-  throw Error(broken_invariant(
-      "each slice is in the state once", "the slices that were made in phase ", committer_.phases(),
-      " are not the ", half_done_.slices - half_done_.slices_left(), " that count as finished"));
 }
 
 void Keeper::Resumer::save_if_due(CommitPace& pace, int trial_parts) {

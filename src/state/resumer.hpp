@@ -12,6 +12,7 @@
 
 #include "api/job_access.hpp"
 #include "state/committer.hpp"
+#include "state/slice_log.hpp"
 #include "state/snapshotter.hpp"
 #include "state/stop_reports.hpp"
 
@@ -19,29 +20,19 @@ namespace relay::state {
 
 class Keeper::Resumer {
  public:
-  static constexpr const char* must_resume_alike =
-      "this phase was begun by run_resumable(). Call that again, with the same container and "
-      "slices";
-
   Resumer(Job& job, Store& store, Exchange& exchange, Contents& contents, Committer& committer,
-          CommitForecast& forecast, bool& is_notice_stale, const detail::Feed& feed);
+          CommitForecast& forecast, bool& is_notice_stale, SliceLog& slices);
   Resumer(const Resumer&) = delete;
   Resumer& operator=(const Resumer&) = delete;
   ~Resumer();
 
   /// Makes the slices that are left, and commits the phase by that function.
   void run(Duration likely_cost_of_a_commit, const std::function<void()>& commit_phase);
-  void note_failure();
 
  private:
+  void run_to_the_end(Duration likely_cost, const std::function<void()>& commit_phase);
+  void note_failure();
   Standing begin(Duration likely_cost);
-  void take_up_call();
-  /// Brings in the slices that are committed, if this call is like the one that made them.
-  void take_up_slices(const Standing& standing);
-  /// As Standing::changed_before, in this process. Throws MisuseError for one that must not have.
-  std::uint64_t find_earlier_changes();
-  std::uint64_t digest_of_values() const;
-  std::uint64_t digest_of_setting() const;
   std::uint64_t digest_of_unkept() const;
   /// The snapshot stays good for a further loss.
   void replay_if_possible(const Standing& standing, CommitPace& pace);
@@ -52,7 +43,6 @@ class Keeper::Resumer {
   /// Adds what can only be seen once the epoch is done.
   void look_back(StopReport& report);
   Standing compare_notes(StopReport own);
-  void check_tally(std::uint64_t tally);
 
   void save_if_due(CommitPace& pace, int trial_parts);
   void commit_by(const std::function<void()>& commit, const CommitPace& pace);
@@ -72,15 +62,12 @@ class Keeper::Resumer {
   CommitForecast& forecast_;
   /// As in the Keeper.
   bool& is_notice_stale_;
-  /// The program's, but it adds each slice that it makes to the tally.
-  detail::Feed feed_;
-  /// This process's share of HalfDone::tally.
-  std::uint64_t tally_ = 0;
+  SliceLog& slices_;
+  const detail::Feed& feed_;
+  const HalfDone& half_done_;
   Snapshotter snapshots_;
   /// The ranks in the order in which slices are dealt out.
   std::vector<Rank> makers_;
-  /// What the containers had at the last stop.
-  HalfDone half_done_;
   bool may_commit_ = true;
   bool may_take_snapshots_ = true;
   bool heeds_notice_ = false;

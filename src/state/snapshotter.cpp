@@ -127,12 +127,12 @@ void Keeper::Snapshotter::drop() {
 const StopMark* Keeper::Snapshotter::offer(const HalfDone& call) const {
   const Snapshot* const snapshot = own();
   if (snapshot == nullptr || snapshot->replays >= most_replays) return nullptr;
-  const HalfDone& saved = snapshot->mark.half_done;
-  return saved.container == call.container && saved.slices == call.slices ? &snapshot->mark : nullptr;
+  return snapshot->mark.half_done.is_of_same_call(call) ? &snapshot->mark : nullptr;
 }
 
-Keeper::Snapshotter::Replay Keeper::Snapshotter::replay(const HalfDone& committed, StopMark::Id id,
-                                                        Rank holder) {
+Keeper::Snapshotter::Replay Keeper::Snapshotter::replay(
+    const HalfDone& committed, StopMark::Id id, Rank holder,
+    const std::function<void(const WitnessSlice&)>& check) {
   if (own() != nullptr && own()->mark.id != id) drop();
   Snapshot* const snapshot = own();
   Testimony testimony;
@@ -141,8 +141,9 @@ Keeper::Snapshotter::Replay Keeper::Snapshotter::replay(const HalfDone& committe
   auto verdict = decode<Verdict>(exchange_.consult(
       MergedReports{encode(testimony)},
       [&](const MergedReports& all) { return encode(weigh(all.by_rank<Testimony>(), holder)); }));
-  const Time began = Clock::now();
   const StopMark& mark = verdict.mark;
+  check(mark.half_done.witness);
+  const Time began = Clock::now();
   if (snapshot != nullptr) ++snapshot->replays;
 
   job_.show_life_during([&] { load(snapshot); });

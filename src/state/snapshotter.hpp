@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 
 #include "state/committer.hpp"
@@ -35,8 +36,9 @@ class Keeper::Snapshotter {
   /// Of this process's snapshot, if that is of such a call.
   const StopMark* offer(const HalfDone& call) const;
   /// All call it with the highest offer, and a process that has made that. It brings the
-  /// containers from the commit to that stop.
-  Replay replay(const HalfDone& committed, StopMark::Id id, Rank holder);
+  /// containers from the commit to that stop, once that stop's witness has passed the check.
+  Replay replay(const HalfDone& committed, StopMark::Id id, Rank holder,
+                const std::function<void(const WitnessSlice&)>& check);
 
  private:
   /// Null if this process has nothing of the commit that the containers go back to.

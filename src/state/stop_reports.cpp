@@ -53,6 +53,7 @@ void sum_up_times(std::span<const StopReport> by_rank, std::uint64_t slices_left
 Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> makers,
                 HalfDone at_last_stop) {
   Standing all{by_rank.front().commit_interval, by_rank.front().notice_wait};
+  all.witness = at_last_stop.witness;
   all.setting = by_rank.front().setting;
   std::uint64_t changed_before_last_time = 0;
   for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
@@ -70,6 +71,7 @@ Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> maker
     all.age_of_notice = std::max(all.age_of_notice, report.age_of_notice);
     all.has_leavers |= report.is_leaving;
     all.tally += report.tally;
+    if (report.witness.updates > 0) all.witness = report.witness;
     all.changed_before |= report.changed_before;
     changed_before_last_time |= report.changed_before_last_time;
     if (report.is_far_behind) all.stragglers.push_back(rank);

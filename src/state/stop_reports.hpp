@@ -44,6 +44,8 @@ struct StopReport {
   std::uint64_t digest = 0;
   /// Its share of HalfDone::tally.
   std::uint64_t tally = 0;
+  /// If it has been the one to make it.
+  WitnessSlice witness = {};
   /// Only at the start: HalfDone::setting, as it is here and as in its snapshot.
   std::uint64_t setting = 0;
   std::uint64_t setting_of_snapshot = 0;
@@ -56,7 +58,9 @@ struct StopReport {
                     self.bytes, self.making, self.finishing, self.steady_work, self.latency,
                     self.likely_cost, self.snapshot_cost, self.losses, self.snapshot,
                     self.forbids_commits, self.forbids_snapshots, self.has_seen_notice,
-                    self.age_of_notice, self.is_leaving, self.is_far_behind, self.has_digest, self.digest, self.tally, self.setting, self.setting_of_snapshot, self.changed_before, self.changed_before_last_time);
+                    self.age_of_notice, self.is_leaving, self.is_far_behind, self.has_digest,
+                    self.digest, self.tally, self.setting, self.setting_of_snapshot,
+                    self.changed_before, self.changed_before_last_time, self.witness);
   }
 };
 
@@ -87,6 +91,7 @@ struct Standing {
   /// The sum, if all have given theirs.
   std::optional<std::uint64_t> digest = {};
   std::uint64_t tally = 0;
+  WitnessSlice witness = {};
   /// That of rank 0. The phase can't be committed if another has other values.
   std::uint64_t setting = 0;
   /// A bit for each container that has changed between the last commit and the call, modulo 64.
@@ -97,7 +102,8 @@ struct Standing {
                     self.work, self.waiting, self.work_left, self.bytes, self.likely_cost,
                     self.snapshot_cost, self.losses, self.snapshot, self.holder,
                     self.forbids_commits, self.forbids_snapshots, self.has_notice,
-                    self.age_of_notice, self.has_leavers, self.digest, self.tally, self.setting, self.changed_before);
+                    self.age_of_notice, self.has_leavers, self.digest, self.tally, self.setting,
+                    self.changed_before, self.witness);
   }
 };
 

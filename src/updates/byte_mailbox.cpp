@@ -38,6 +38,13 @@ class SizedChute final : public detail::Chute {
                         " bytes, but this mailbox was made for up to " +
                         std::to_string(items_.max_item_bytes()));
     }
+    if (is_witnessed()) {
+      const detail::ThreadGuard::Entry entry{thread_guard()};
+      const bool is_dropped = !entry || does_witness_drop();
+      // Its bytes may have padding.
+      if (entry) show_to_witness([&] { return item.size(); });
+      if (is_dropped) return;
+    }
     send_bytes(target, item);
   }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "os/text.hpp"
+#include "relay/updates/detail/witness.hpp"
 
 namespace relay::detail {
 namespace {
@@ -323,8 +324,22 @@ void Chute::update_clearance() {
 
 void Chute::set_clearance(Clearance clearance) {
   clearance_ = clearance;
-  clear_gate_.set_open(clearance == Clearance::clear);
-  flag_gate_.set_open(clearance == Clearance::clear_with_flag);
+  const bool is_unwatched = updates_.witness_ == nullptr;
+  clear_gate_.set_open(is_unwatched && clearance == Clearance::clear);
+  flag_gate_.set_open(is_unwatched && clearance == Clearance::clear_with_flag);
+}
+
+bool Chute::does_witness_drop() const {
+  return updates_.witness_->drops_updates;
+}
+
+void Chute::show_to_witness(const std::function<std::uint64_t()>& digest) {
+  Witness& witness = *updates_.witness_;
+  show_life();
+  if (witness.updates == Witness::most_updates) return;
+  witness.digest += hash_key(digest() + label_);
+  if (++witness.updates == Witness::most_updates && !witness.drops_updates)
+    updates_.set_witness(nullptr);
 }
 
 }  // namespace relay::detail

@@ -178,6 +178,11 @@ void Updates::require_admitted(const detail::ThreadGuard::Entry& entry) const {
   if (!entry) throw MisuseError(two_threads_message(job_));
 }
 
+void Updates::set_witness(detail::Witness* witness) {
+  witness_ = witness;
+  for (Chute* const chute : chutes_) chute->set_clearance(chute->clearance_);
+}
+
 void Updates::add(Chute& chute) {
   const detail::ThreadGuard::Entry entry{thread_guard_};
   require_admitted(entry);

@@ -46,7 +46,7 @@ add_state_tests(cases Fence Strangers Restores EarlierJobs Bodies DifferingCalls
 add_state_tests(cases LaterContainers)
 add_state_tests(chain Chains)
 add_state_tests(linked_files LinkedFiles)
-add_state_tests(halves SeesTheStart StartsAgain NeverResumed PlantedErrors)
+add_state_tests(halves SeesTheStart StartsAgain Witness NeverResumed PlantedErrors)
 add_state_tests(formats EveryFormat)
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   add_executable(state-lambda formats/struct_in_a_lambda.cpp)

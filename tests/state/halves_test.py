@@ -71,6 +71,23 @@ class StartsAgain(HalfTest):
         self.assertIn("has not made that change again", self.tell("beside after", LOSSES=1).stdout)
 
 
+class Witness(HalfTest):
+    WAYS = ["array", "map", "combined", "mail", "handle"]
+
+    def test_slices_that_depend_on_the_jobs_size_start_again(self):
+        for way in self.WAYS:
+            result = self.assert_gives(f"witnessed {way}-by-size", 50 * SLICES, LOSSES=1,
+                                       most_made=SLICES + 1)
+            self.assertIn("gives other updates now", result.stderr)
+
+    def test_others_go_on_and_the_witness_counts_once(self):
+        for way in self.WAYS:
+            self.assert_goes_on(f"witnessed {way}", 50 * SLICES)
+
+    def test_a_calm_run_makes_no_slice_twice(self):
+        self.assert_gives("witnessed map", 50 * SLICES, most_made=SLICES)
+
+
 class NeverResumed(HalfTest):
     def test_a_new_job_gets_the_whole_phases(self):
         flags = ["--checkpoint-dir", temporary_folder(self) / "saved"]

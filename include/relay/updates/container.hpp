@@ -174,6 +174,9 @@ class Container {
     may_reorder_keys_ = options.may_reorder_keys || detail::is_built_in<detail::Plain<Operation>>;
     kept_.enter(options, updates.partition_map());
     chute_.set_kept_part(&kept_);
+    chute_.set_digest_for_witness([this](Rank owner, const Update& update) {
+      return detail::digest_for_witness(key_of(owner, update.local_key), update.argument);
+    });
     if constexpr (detail::is_combining<Operation>) {
       const auto send_merged = [this](const Key& key, const Value& merged) {
         send(part_.place_of(key), merged);
@@ -237,6 +240,15 @@ class Container {
     chute_.template send<detail::Target::owner>(place.owner, {place.local_key, argument});
   }
 
+  Key key_of([[maybe_unused]] Rank owner, const Key& local_key) const {
+    if constexpr (detail::IsArrayPart<Part>) {
+      const detail::ArrayLayout layout{part_.layout().owners().map(), owner, part_.array_size()};
+      return layout.index_of(local_key);
+    } else {
+      return local_key;
+    }
+  }
+
   void open_detours(const UpdateOptions& options) {
     const bool has_no_cap = options.buffer_bytes == UpdateOptions{}.buffer_bytes;
     const Job& job = chute_.updates().job();
@@ -274,12 +286,14 @@ class Container {
 
   template <bool MayWait>
   [[gnu::noinline]] bool count_at_any_target(const Key key, const Argument amount) {
+    if (chute_.is_witnessed()) return count_alone<MayWait>(key, amount, owner(key));
     return count_alone<MayWait>(key, amount, replicas_->target_of(key, amount, owner(key)));
   }
 
   template <bool MayWait>
   [[gnu::noinline]] bool count_one_slowly(const Key key) {
     const Rank its_owner = part_.place_of(key).owner;
+    if (chute_.is_witnessed()) return count_alone<MayWait>(key, 1, its_owner);
     const Rank target =
         replicas_->goes_to_owner() ? its_owner : replicas_->target_of(key, 1, its_owner);
     // The last test can't be predicted while an owner is hot.
@@ -334,7 +348,9 @@ class Container {
         }
       }
     }
-    if (verdict == Verdict::undecided && combiner_->absorb_slowly(key, argument)) return;
+    if (verdict == Verdict::undecided && !chute_.is_witnessed() &&
+        combiner_->absorb_slowly(key, argument))
+      return;
     send(place, argument);
   }
 

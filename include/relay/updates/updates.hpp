@@ -42,6 +42,7 @@ class CombinerBase;
 class Registration;
 class ThreadBatch;
 struct KeptPart;
+struct Witness;
 
 enum class CostOfBytes : std::uint8_t { cheap, to_be_measured, dear };
 }  // namespace detail
@@ -124,6 +125,9 @@ class Updates {
 
   /// For a constructor, which has no way to drop what it was asked for. Throws MisuseError.
   void require_admitted(const detail::ThreadGuard::Entry& entry) const;
+  /// It may be null.
+  void set_witness(detail::Witness* witness);
+
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);
   void begin_phase_if_needed();
@@ -171,6 +175,7 @@ class Updates {
   bool are_owners_settled_ = false;
   /// Set by a State that has an epoch of its own open beside the phase.
   std::function<void()> each_turn_;
+  detail::Witness* witness_ = nullptr;
   detail::ThreadGuard& thread_guard_;
   detail::WorkFlag work_flag_;
   /// In the order in which they were made.

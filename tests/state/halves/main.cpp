@@ -100,6 +100,33 @@ class Attempt {
     report(total(seen.local()));
   }
 
+  /// The variant says where the slices send, and with "by-size" that they depend on the job's size.
+  void witnessed() {
+    relay::Array<Word> array{updates_, 50 * slices};
+    Map counts{updates_};
+    relay::HashMap<Word, Word, relay::Combining<relay::Add>> combined{updates_};
+    relay::Mailbox<Word> mail{updates_, [&](Word key, relay::Rank) { counts.add(key, 1); }};
+    relay::State state{checkpoints_, updates_};
+    const Word shift = variant_.ends_with("by-size") ? job_.size() * 500 : 0;
+    resume(state, 0, [&](Word slice) {
+      relay::ThreadHandle handle{counts};
+      for (Word place = 0; place < 50; ++place) {
+        const Word key = (slice * 50 + place + shift) % (50 * slices);
+        if (variant_.starts_with("array")) array.add(key, 1);
+        if (variant_.starts_with("map")) counts.add(key, 1);
+        if (variant_.starts_with("combined")) combined.add(key, 1);
+        if (variant_.starts_with("mail")) mail.send(counts.owner(key), key);
+        if (variant_.starts_with("handle")) place == 0 ? counts.add(key, 1) : handle.add(key, 1);
+      }
+    });
+    Word once = 0;
+    const auto count = [&](Word /*key*/, Word value) { once += value == 1 ? 1 : 0; };
+    array.local().for_each(count);
+    counts.local().for_each(count);
+    combined.local().for_each(count);
+    report(sum(once));
+  }
+
   /// One later container is read and destroyed before the call, and the next is made.
   void stages() {
     relay::State state{checkpoints_, updates_};
@@ -306,6 +333,7 @@ int run(const std::string& story, const std::string& variant) {
       {"filter", &Attempt::filter},
       {"rounds", &Attempt::rounds},
       {"flaw", &Attempt::flaw},
+      {"witnessed", &Attempt::witnessed},
       {"constant", &Attempt::constant},
       {"repeated", &Attempt::repeated}};
   relay::Job job = relay::Job::join();

@@ -57,6 +57,11 @@ class Chute : public ConveyorClient {
   /// was set aside among them.
   virtual void apply_held_back() {}
 
+  /// Whether what is sent now is the program's own doing in a witness slice.
+  bool is_witnessed() const {
+    return updates_.witness_ != nullptr && reach_ != Reach::earlier && !is_in_handler();
+  }
+
   /// Declares that its items may be merged while they are set aside.
   void allow_merging(const MergeRule& rule);
 
@@ -116,6 +121,9 @@ class Chute : public ConveyorClient {
   /// These two need an Entry.
   void begin_phase_if_needed() { updates_.begin_phase_if_needed(); }
   void update_clearance();
+  /// For an item that is_witnessed(), with an Entry. If the first is true, it must not be sent.
+  bool does_witness_drop() const;
+  void show_to_witness(const std::function<std::uint64_t()>& digest);
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.

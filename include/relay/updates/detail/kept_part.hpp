@@ -21,8 +21,8 @@
 #include "relay/updates/detail/list_shards.hpp"
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
-#include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/update_record.hpp"
+#include "relay/updates/detail/value_digest.hpp"
 #include "relay/updates/options.hpp"
 
 namespace relay::detail {
@@ -106,11 +106,6 @@ using ShardsOf = std::conditional_t<
     IsArrayPart<Part>, ArrayShards<Part>,
     std::conditional_t<ListOfItems<typename Part::Value>, ListShards<Part>, MapShards<Part>>>;
 
-template <typename T>
-inline constexpr bool is_span = false;
-template <typename T>
-inline constexpr bool is_span<std::span<T>> = true;
-
 /// Lists that are packed stay so.
 template <typename Part>
 void for_each_saved(const Part& part, auto visit) {
@@ -118,46 +113,6 @@ void for_each_saved(const Part& part, auto visit) {
     part.for_each_list(visit);
   } else {
     part.for_each(visit);
-  }
-}
-
-/// The type at the bottom of any strings and vectors.
-template <typename Value>
-struct Innermost : std::type_identity<Value> {};
-template <Sequence Value>
-struct Innermost<Value> : Innermost<typename Value::value_type> {};
-
-template <typename Value>
-constexpr bool has_exact_digest();
-
-template <typename... Fields>
-constexpr bool have_exact_digests(TypeList<Fields...> /*types*/) {
-  return (has_exact_digest<Fields>() && ...);
-}
-
-template <typename Value>
-constexpr bool has_exact_digest() {
-  if constexpr (std::is_array_v<Value>) {
-    return has_exact_digest<std::remove_cv_t<std::remove_extent_t<Value>>>();
-  } else if constexpr (Sequence<Value> || is_optional<Value> || is_std_array<Value>) {
-    return has_exact_digest<std::remove_cv_t<typename Value::value_type>>();
-  } else if constexpr (ListsFields<Value> && !HasLayoutVersion<Value>) {
-    return has_known_fields<Value>() &&
-           have_exact_digests(decltype(FieldList::visit(std::declval<Value>(), TypesOfFields{})){});
-  } else {
-    return std::has_unique_object_representations_v<Value> || std::floating_point<Value>;
-  }
-}
-
-template <typename Value>
-void digest_saved(std::uint64_t& digest, const Value& value) {
-  if constexpr (Sequence<Value> || is_span<Value>) {
-    digest_word(digest, value.size());
-    for (const auto& element : value) digest_saved(digest, element);
-  } else if constexpr (has_known_fields<Value>()) {
-    digest_value(digest, value);
-  } else {
-    digest_bytes(digest, value);
   }
 }
 

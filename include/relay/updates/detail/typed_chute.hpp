@@ -9,6 +9,7 @@
 #include "relay/updates/detail/attached_conveyor.hpp"
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/update_sum.hpp"
+#include "relay/updates/detail/witness.hpp"
 
 namespace relay::detail {
 
@@ -117,6 +118,11 @@ class TypedChute : public Chute {
 
   using Chute::should_yield;
 
+  /// For items whose bytes depend on who owns which keys.
+  void set_digest_for_witness(std::function<std::uint64_t(Rank, const T&)> digest_of) {
+    digest_of_ = std::move(digest_of);
+  }
+
   /// For items to this process itself that did not go through the conveyor.
   void count_as_delivered(std::size_t items) { delivered_directly_ += items; }
 
@@ -181,7 +187,7 @@ class TypedChute : public Chute {
       if (may_pass_gate() && push<Target::any>(target, item)) return;
     }
     const ThreadGuard::Entry entry{thread_guard()};
-    if (!entry) return;
+    if (!entry || (is_witnessed() && is_dropped_by_witness(target, item))) return;
     send_bytes(target, std::as_bytes(std::span{&item, 1}));
     count_sent(item);
   }
@@ -190,12 +196,22 @@ class TypedChute : public Chute {
     const ThreadGuard::Entry entry{thread_guard()};
     // The phase will fail, and its updates are dropped.
     if (!entry) return true;
+    if (is_witnessed() && does_witness_drop()) return is_dropped_by_witness(target, item);
     begin_phase_if_needed();
     if (clearance() == Clearance::none) return false;
     update_clearance();
     if (clearance() == Clearance::none || !push<Target::any>(target, item)) return false;
     if (clearance() == Clearance::clear_with_flag) work_flag().raise();
+    if (is_witnessed()) is_dropped_by_witness(target, item);
     return true;
+  }
+
+  /// It shows the item to the witness either way.
+  [[gnu::noinline]] bool is_dropped_by_witness(Rank target, const T& item) {
+    const bool is_dropped = does_witness_drop();
+    show_to_witness(
+        [&] { return digest_of_ ? digest_of_(target, item) : digest_for_witness(item); });
+    return is_dropped;
   }
 
   void begin(Ending ending) override { conveyor_.begin(ending); }
@@ -239,6 +255,7 @@ class TypedChute : public Chute {
 
   AttachedConveyor<T> conveyor_;
   std::function<void()> deliver_;
+  std::function<std::uint64_t(Rank, const T&)> digest_of_;
   std::uint64_t delivered_directly_ = 0;
 };
 
