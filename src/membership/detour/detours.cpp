@@ -9,11 +9,7 @@ Detours::Detours(DirectPaths& paths, int most_thirds, Introduce introduce)
     : paths_(paths),
       introduce_(std::move(introduce)),
       search_(paths, most_thirds),
-      third_(paths,
-             [this](AgentId peer) {
-               const auto found = detours_.find(peer);
-               return found == detours_.end() ? std::nullopt : found->second.answered_at();
-             }),
+      third_(paths, detours_),
       is_stopped_(most_thirds == 0) {}
 
 const PeerStatus& Detours::status_of(const detector::Peer& peer) const {
@@ -21,9 +17,17 @@ const PeerStatus& Detours::status_of(const detector::Peer& peer) const {
   return found == detours_.end() ? peer.status() : found->second.status();
 }
 
-bool Detours::has_route(AgentId peer) const {
+std::optional<AgentId> Detours::third_to(AgentId peer) const {
   const auto found = detours_.find(peer);
-  return found != detours_.end() && found->second.has_route();
+  return found == detours_.end() ? std::nullopt : found->second.third();
+}
+
+std::vector<AgentId> Detours::peers_that_need_thirds() const {
+  std::vector<AgentId> peers;
+  for (const auto& [id, detour] : detours_) {
+    if (detour.answered_at()) peers.push_back(id);
+  }
+  return peers;
 }
 
 void Detours::send(detector::Peer& peer, const wire::Bytes& message, Time now) {
@@ -156,6 +160,7 @@ void Detours::open_route(Detour& detour, AgentId third, const Sighting& sighting
   // One number is left out, so that no two routes have the same first.
   const std::uint64_t first_number = ++sent_[sighting.peer] + 1;
   detour.open({third, first_number, sighting, asked_at, now});
+  search_.note_success(third);
   events_.push_back({sighting.peer});
 }
 
