@@ -151,6 +151,7 @@ void Keeper::run_feed(const detail::Feed& feed) {
 void Keeper::commit_phase() {
   const Time began = Clock::now();
   committer_->commit_phase();
+  contents_->updates().note_commit();
   last_cost_ = Clock::now() - began;
 }
 
