@@ -43,6 +43,7 @@ class CombinerBase;
 class Registration;
 class ThreadBatch;
 struct KeptPart;
+struct Witness;
 
 /// Who owns which keys. All Updates of a generation share it, so that a key has one owner in all.
 struct JobOwners {
@@ -142,6 +143,9 @@ class Updates {
 
   /// For a constructor, which has no way to drop what it was asked for. Throws MisuseError.
   void require_admitted(const detail::ThreadGuard::Entry& entry) const;
+  /// It may be null.
+  void set_witness(detail::Witness* witness);
+
   void add(detail::Chute& chute);
   void remove(detail::Chute& chute);
   void begin_phase_if_needed();
@@ -190,6 +194,7 @@ class Updates {
   std::function<void()> each_turn_;
   /// A State is making a slice of a resumable phase.
   bool is_in_slice_ = false;
+  detail::Witness* witness_ = nullptr;
   detail::ThreadGuard& thread_guard_;
   detail::WorkFlag work_flag_;
   /// In the order in which they were made.
