@@ -8,5 +8,7 @@
 
 **Fix.** A generation has one map. Its first restore may change that, for all containers. It does not if any container that it won't replace has been filled, which was already the rule for scratch containers.
 
+The map was first a member of `Generation`, but the simulator of the state has a class of its own by that name. So the registry of all `Updates` keeps it.
+
 **Tests.** `CalmOrNot.AKeyHasOneOwnerInEveryUpdates` and `AlsoInOneThatWasFilledBeforeTheRestore`.
 **Cost:** a program that fills a hash map of another `Updates` before its restore has all keys dealt out anew after a loss, and not only the lost ones.

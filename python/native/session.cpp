@@ -128,13 +128,11 @@ void Session::set_making_slices(bool is_making) {
   throw MisuseError("run_resumable: another resumable phase is running in this process");
 }
 
-void Session::reject_if_making_slices(BesideSlices beside) const {
-  const std::thread::id maker = slice_maker_;
-  const bool is_another = maker != std::this_thread::get_id();
-  if (maker == std::thread::id{} || (is_another && beside == BesideSlices::wait)) return;
-  throw MisuseError(concat("run_resumable: of the job, make(slice, add)",
-                           is_another ? " and other threads" : "",
-                           " may use only the add that it gets"));
+void Session::reject_if_making_slices() const {
+  if (!is_making_slices()) return;
+  throw MisuseError(
+      "run_resumable: to send or wait meanwhile, make(slice, add) and other threads may use only "
+      "the add that it gets");
 }
 
 void Session::set_lent(bool is_lent) {
@@ -185,12 +183,15 @@ void Session::give_up(const Job& job, const std::string& how, Abandonment::Why w
 }
 
 void Session::abort(Job& job, const std::string& message) {
-  reject_if_making_slices(BesideSlices::wait);
   abandonment_.note_wish_to_abort();
   const bool is_in_use = ::getpid() == process_id_ && !Turn{turn_, std::try_to_lock};
   const std::shared_ptr<Generation> latest = latest_.lock();
   if (is_in_use && latest) latest->ledger.raise_alarm({Reason::aborted, message});
   const WithoutGil released;
+  if (is_making_slices()) {
+    const Turn turn = wait_to_look();
+    return job.abort(message);
+  }
   const Turn turn = wait_for_turn(check_signals, BesideSlices::wait);
   // First, so that an epoch which was given up does not hide the message.
   job.abort(message);
@@ -211,7 +212,7 @@ Session::Turn Session::wait_for_turn(void (*meanwhile)(), BesideSlices beside) {
   reject_if_forked();
   const Waiting waiting{waiting_threads_};
   while (true) {
-    reject_if_making_slices(beside);
+    if (beside == BesideSlices::refuse) reject_if_making_slices();
     if (Turn turn = try_for_turn()) return turn;
     // With no lock held, because a signal handler may itself use the job.
     meanwhile();
@@ -220,9 +221,8 @@ Session::Turn Session::wait_for_turn(void (*meanwhile)(), BesideSlices beside) {
 
 Session::Turn Session::wait_to_look() {
   reject_if_forked();
-  reject_if_making_slices(BesideSlices::wait);
   for (;; check_signals()) {
-    if (slice_maker_.load() != std::thread::id{}) {
+    if (is_making_slices()) {
       if (Turn borrowed{lending_}; is_lent_) return borrowed;
       // A phase that has failed ends before its make does.
       if (Turn turn{turn_, std::try_to_lock}) return turn;

@@ -73,7 +73,7 @@ class Session {
     return work();
   }
 
-  /// For work that only reads. Another thread's resumable phase lets it in, since that phase may be
+  /// For work that only reads. A resumable phase lets it in, since that phase may be
   /// waiting for this thread.
   template <typename Work>
   auto look(Work work) {
@@ -146,8 +146,8 @@ class Session {
   /// Whether another thread is waiting for its turn.
   bool is_wanted() const { return waiting_threads_.load(std::memory_order_relaxed) > 0; }
 
-  /// While this thread makes the slices of a phase that has the turn, its calls are refused. Those
-  /// of other threads are too, but for look() and abort().
+  /// While this thread makes the slices of a phase that has the turn, the calls of all threads are
+  /// refused, but for look() and abort().
   void set_making_slices(bool is_making);
 
   /// From then on, only what Python holds of the job keeps it alive.
@@ -171,13 +171,14 @@ class Session {
 
   explicit Session(Job job);
 
-  /// Whether to wait for the end of another thread's resumable phase, or to throw MisuseError.
+  /// Whether to wait for the end of a resumable phase, or to throw MisuseError.
   enum class BesideSlices : std::uint8_t { refuse, wait };
 
   Turn wait_for_turn(void (*meanwhile)(), BesideSlices beside = BesideSlices::refuse);
   /// One try, which takes a short while.
   Turn try_for_turn();
-  void reject_if_making_slices(BesideSlices beside = BesideSlices::refuse) const;
+  bool is_making_slices() const { return slice_maker_.load() != std::thread::id{}; }
+  void reject_if_making_slices() const;
   /// A turn of its own, or one that is lent.
   Turn wait_to_look();
   void set_lent(bool is_lent);

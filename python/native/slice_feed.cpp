@@ -59,7 +59,11 @@ std::optional<SliceFeed::Values> SliceFeed::fetch_values(const Updates& updates)
   if (!std::exchange(may_values_differ_, false) || updates.failure()) return std::nullopt;
   request_.wants_values = true;
   changed_.notify_all();
-  changed_.wait(lock, [&] { return values_ || why_given_up_; });
+  {
+    // A signal handler may run first, in the thread that is to answer.
+    const Session::Loan loan{session_};
+    changed_.wait(lock, [&] { return values_ || why_given_up_; });
+  }
   throw_if_given_up(lock, updates);
   return std::exchange(values_, std::nullopt);
 }

@@ -18,10 +18,6 @@
 
 namespace relay {
 
-namespace detail {
-struct JobOwners;
-}
-
 class Lookout;
 class Station;
 
@@ -52,8 +48,6 @@ class Generation {
 
   // For the application's thread alone, so that a call that waits can see to the rest.
   std::vector<Station*> stations;
-  /// Made with the first Updates.
-  std::shared_ptr<detail::JobOwners> owners;
   /// Made with the first conveyor.
   std::shared_ptr<Lookout> lookout;
   /// Has the stations leave their connections to the next generation.

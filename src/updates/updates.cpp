@@ -7,7 +7,6 @@
 
 #include "api/abort_for_exception.hpp"
 #include "api/two_threads.hpp"
-#include "job/generation.hpp"
 #include "os/broken_invariant.hpp"
 #include "os/clock.hpp"
 #include "os/environment.hpp"
@@ -39,9 +38,17 @@ bool is_held_up_by_open_phase(const Updates& asker) {
   return owner != nullptr && (owner == &asker || !owner->job().failure());
 }
 
+/// They outlast every Updates of their generation, since the next must place keys alike.
+struct KnownOwners {
+  const Process* process;
+  std::weak_ptr<Generation> generation;
+  std::shared_ptr<detail::JobOwners> owners;
+};
+
 struct Registry {
   std::mutex mutex;
   std::vector<const Updates*> all;
+  std::vector<KnownOwners> owners;
 };
 
 /// It is never destroyed, since a static Updates may be older.
@@ -71,9 +78,14 @@ detail::CostOfBytes Updates::cost_of_bytes_in(const Job& job) {
 
 std::shared_ptr<detail::JobOwners> Updates::owners_in(const Job& job) {
   const std::scoped_lock lock{registry().mutex};
-  std::shared_ptr<detail::JobOwners>& owners = job.generation_->owners;
-  if (!owners)
-    owners = std::make_shared<detail::JobOwners>(detail::JobOwners{detail::fresh_map(job.size())});
+  std::vector<KnownOwners>& known = registry().owners;
+  std::erase_if(known, [](const KnownOwners& each) { return each.generation.expired(); });
+  for (const auto& [process, generation, owners] : known) {
+    if (process == job.process_.get() && generation.lock() == job.generation_) return owners;
+  }
+  auto owners =
+      std::make_shared<detail::JobOwners>(detail::JobOwners{detail::fresh_map(job.size())});
+  known.push_back({job.process_.get(), job.generation_, owners});
   return owners;
 }
 

@@ -2,7 +2,7 @@
 
 import unittest
 
-from harness import run, run_cleanly
+from harness import run, run_alone, run_cleanly
 
 
 class ThreadsOfMake(unittest.TestCase):
@@ -23,12 +23,26 @@ class ThreadsOfMake(unittest.TestCase):
                 for call in lambda: counts.add([0]), updates.finish, updates.serve, state.commit:
                     raises(relay.MisuseError, "other threads may use only the add", call)
 
+            def make(_slice, add):
+                list(pool.map(work, [add, add]))
+
             with ThreadPoolExecutor(2) as pool:
-                state.run_resumable(counts, 5, lambda _, add: list(pool.map(work, [add, add])),
-                                    phase=0)
+                state.run_resumable(counts, 5, make, phase=0)
             return counts.local.tolist()
 
         self.assertEqual(run_cleanly(program, processes=2), [[10], [10]])
+
+    def test_a_signal_handler_may_look_too(self):
+        def program():
+            updates = relay.Updates(relay.Job.join())
+            counts = relay.Array(updates, 1)
+            state = relay.State(relay.Checkpoints(), updates)
+            seen = []
+            signal.signal(signal.SIGUSR1, lambda *_: seen.append(state.phase))
+            state.run_resumable(counts, 2, lambda *_: signal.raise_signal(signal.SIGUSR1), phase=0)
+            return seen
+
+        self.assertEqual(run_alone(program), [0, 0])
 
     def test_they_see_the_failure_of_a_phase_that_has_ended_before_its_make(self):
         def program():

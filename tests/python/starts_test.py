@@ -37,8 +37,10 @@ class Starts(unittest.TestCase):
                         cases.append((name, start * (dtype.itemsize // number.itemsize), array,
                                       relay.Gather(updates, table, memory_bytes=1 << 20)))
             for _ in relay.State(checkpoints, updates).phases(1):
-                for *_, gather in cases:
-                    gather.ask([5])
+                pass
+            for *_, gather in cases:
+                gather.ask([5])
+            updates.finish()
             results = relay.Results(folder / "saved")
             return [name for name, start, array, gather in cases
                     if {array.local.tobytes(), gather.take_answers().values.tobytes(),
