@@ -4,6 +4,9 @@ import unittest
 
 from harness import run, run_alone, run_cleanly
 
+# The programs below run from their source, with the names of harness.PRELUDE.
+# flake8: noqa: F821
+
 
 class ThreadsOfMake(unittest.TestCase):
     def test_they_may_add_and_look_but_not_send_or_wait(self):
@@ -56,6 +59,8 @@ class ThreadsOfMake(unittest.TestCase):
 
             def work():
                 job.abort("enough")
+                while job.failure is None:
+                    time.sleep(0.01)
                 seen.append(str(job.failure))
 
             with ThreadPoolExecutor(1) as pool, raises(relay.JobFailed, "enough"):

@@ -7,6 +7,9 @@ import relay
 from harness import run_alone, run_cleanly
 from stored_formats import unpack
 
+# The programs below run from their source, with the names of harness.PRELUDE.
+# flake8: noqa: F821
+
 
 class Starts(unittest.TestCase):
     def test_each_is_neutral_to_the_bit_in_a_part_a_gather_and_a_commit(self):

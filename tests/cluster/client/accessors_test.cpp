@@ -196,7 +196,7 @@ TEST_F(Accessors, AHandlerSeesItsUpdatesInPlaceBesideThreadHandles) {
   relay::Mailbox<Word> filter{updates, [&](Word key, relay::Rank /*from*/) {
                                 const Word before = *counts.local().find(key);
                                 counts.update_here(key, 1);
-                                hidden += *counts.local().find(key) != before + 1;
+                                if (*counts.local().find(key) != before + 1) ++hidden;
                               }};
   const auto work = [&] {
     relay::ThreadHandle own_counts{counts};

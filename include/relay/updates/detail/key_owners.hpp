@@ -26,7 +26,7 @@ class HashOwners {
   // One that is moved from still has its map.
   HashOwners(const HashOwners&) = default;
   /// A part that is given another's entries goes on placing keys as its container does.
-  // NOLINTNEXTLINE(cert-oop54-cpp)
+  // NOLINTNEXTLINE(cert-oop54-cpp,bugprone-unhandled-self-assignment)
   HashOwners& operator=(const HashOwners& /*other*/) { return *this; }
   ~HashOwners() = default;
 
