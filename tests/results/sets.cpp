@@ -43,8 +43,9 @@ int read(const std::string& directory) {
   for (const relay::ContainerInfo& container : results.containers()) {
     try {
       std::map<Word, Word> values;
-      results.array<Word>(static_cast<int>(container.number))
-          .for_each([&](Word index, Word value) { values[index] = value; });
+      results.array<Word>(static_cast<int>(container.number)).for_each([&](Word index, Word value) {
+        values[index] = value;
+      });
       for (const auto& [index, value] : values) std::printf("%s", std::to_string(value).c_str());
       std::printf("\n");
     } catch (const relay::MisuseError& error) {
