@@ -30,7 +30,8 @@ void require_one_owner_each(Crew& crew, const OwnNodes& nodes) {
   if (crew.size() == 1) return;
   detail::LargeVector<std::uint64_t> ids;
   auto epoch = begin_epoch<std::uint64_t>(crew, [&](std::uint64_t id, Rank) { ids.push_back(id); });
-  for (const std::uint64_t id : nodes.ids) epoch.send(spread(id, crew), id);
+  // With the hash that the index uses, each process would fill only a narrow part of its own.
+  for (const std::uint64_t id : nodes.ids) epoch.send(spread(crew::hash_of(~id), crew), id);
   epoch.finish();
   crew::Pulse pulse{crew};
   require_distinct(pulse, ids);

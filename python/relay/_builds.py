@@ -25,7 +25,8 @@ def _start_of_process() -> float:
     """As a file's time. It may be that of a wrapper that has become this interpreter."""
     with contextlib.suppress(OSError), open("/proc/self/stat", "rb") as status:
         ticks = int(status.read().rpartition(b")")[2].split()[19])
-        return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")
+        boot = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+        return boot + ticks / os.sysconf("SC_CLK_TCK")
     return 0
 
 
@@ -67,7 +68,8 @@ def _describe(value: object) -> str:
 
 def _is_source_of(source: bytes, code: types.CodeType) -> bool:
     with contextlib.suppress(SyntaxError, ValueError):
-        return _describe(compile(source, code.co_filename, "exec", dont_inherit=True)) == _describe(code)
+        compiled = compile(source, code.co_filename, "exec", dont_inherit=True)
+        return _describe(compiled) == _describe(code)
     return False
 
 
@@ -84,7 +86,7 @@ def _may_have_changed(path: str) -> bool:
 def _functions_in(namespace: dict[str, Any], path: str) -> Iterator[types.CodeType]:
     for value in list(namespace.values()):
         for member in list(vars(value).values()) if issubclass(type(value), type) else [value]:
-            if type(member) is types.FunctionType and member.__code__.co_filename == path:
+            if issubclass(type(member), types.FunctionType) and member.__code__.co_filename == path:
                 yield member.__code__
 
 
@@ -169,7 +171,7 @@ def _content_of(code: types.CodeType, path: str, namespace: dict[str, Any],
 
 
 def _is_newer_than_its_cache(path: str, namespace: dict[str, Any]) -> bool:
-    """Python may run the cache all the same: it misses an edit that keeps the size and the second."""
+    """Python may still run the cache: it misses an edit that keeps the size and the second."""
     with contextlib.suppress(OSError, KeyError, TypeError):
         return os.stat(path).st_mtime_ns > os.stat(namespace["__cached__"]).st_mtime_ns
     return False
@@ -204,7 +206,7 @@ def _digest_of_the_script() -> str:
     # Under a profiler or a debugger, the main module is that tool, and the script is in argv.
     contents += [_read(word, {}) for word in sys.argv[:1] if word != path and os.path.isfile(word)]
     return "".join(hashlib.sha256(os.fsencode(content)).hexdigest()
-                   for content in filter(None, contents))
+                   for content in contents if content)
 
 
 # As early as can be, since the file may be edited while the script runs. But under `python -m`, a

@@ -42,8 +42,7 @@ struct Registry {
   bool is_compared = true;
 };
 
-/// The registry, locked.
-class Known {
+class LockedRegistry {
  public:
   Registry* operator->() const { return &registry_; }
 
@@ -52,13 +51,17 @@ class Known {
   std::scoped_lock<std::mutex> held_{registry_.lock};
 };
 
+/// It is locked until the end of the expression.
+LockedRegistry registry() {
+  return {};
+}
+
 /// Nothing tells of a dlopen().
 void look_for_libraries() {
   // Without the lock, which a thread that is inside the loader may want.
-  std::uint64_t loads = Known {
-    } -> loads_seen;
+  std::uint64_t loads = registry()->loads_seen;
   const std::vector<Library> libraries = own_libraries_if_changed(loads);
-  const Known known;
+  const LockedRegistry known;
   for (const auto& [path, digest] : libraries) {
     const auto named = known->names_of_libraries.find(path);
     const std::string name = named != known->names_of_libraries.end()
@@ -71,7 +74,7 @@ void look_for_libraries() {
 
 /// Returns false unless files are compared.
 bool look_for_late_libraries() {
-  if (!Known {} -> has_begun) return false;
+  if (!registry()->has_begun) return false;
   look_for_libraries();
   return true;
 }
@@ -80,14 +83,16 @@ bool look_for_late_libraries() {
 
 void note_module(const std::string& name, const std::string& path, std::uint64_t digest,
                  bool is_as_its_file) {
-  Known { } -> note(name, path, digest, is_as_its_file); }
+  registry()->note(name, path, digest, is_as_its_file);
+}
 
 void name_library(const std::string& path, const std::string& name) {
-  Known { } -> names_of_libraries.try_emplace(path, name); }
+  registry()->names_of_libraries.try_emplace(path, name);
+}
 
 LoadedFiles begin_late_files() {
   look_for_libraries();
-  const Known known;
+  const LockedRegistry known;
   if (!std::exchange(known->has_begun, true)) known->is_compared = true;
   // Libraries from two folders can have one name.
   std::map<std::string, std::set<std::uint64_t>> digests;
@@ -101,16 +106,17 @@ LoadedFiles begin_late_files() {
 }
 
 bool has_uncompared_files() {
-  return look_for_late_libraries() && !Known { } -> is_compared; }
+  return look_for_late_libraries() && !registry()->is_compared;
+}
 
 FileReport own_file_report() {
   if (!look_for_late_libraries()) return {};
-  const Known known;
+  const LockedRegistry known;
   return {.own = known->own(), .of_the_job = known->of_the_job};
 }
 
 void note_comparison(const FileReport& own, FileVersions of_the_job) {
-  const Known known;
+  const LockedRegistry known;
   // Another thread may have loaded more.
   known->is_compared = known->own() == own.own;
   known->of_the_job = std::move(of_the_job);

@@ -63,7 +63,8 @@ class Slices(unittest.TestCase):
         self.assertTrue(results[0].stdout == results[1].stdout)
 
     def test_a_line_may_span_many_slices(self):
-        reads = ["".join(random.Random(size).choices("ACGT", k=size)) for size in (2_500_000, 9, 600_000)]
+        reads = ["".join(random.Random(size).choices("ACGT", k=size))
+                 for size in (2_500_000, 9, 600_000)]
         text = fasta(reads, width=10**9)
         self.check(self.attempt({"a.fa": text}, 500), reads, 2)
         self.check(self.attempt({"a.gz": gzip.compress(text, 1)}, 1), reads, 2)
@@ -130,6 +131,11 @@ class Slices(unittest.TestCase):
         self.assertIn("cannot open a.gz", result.stderr)
         self.assertEqual(len(result.stdout.splitlines()), 1 + len(self.many))
 
+    def test_so_does_a_process_that_is_refused_a_descriptor(self):
+        result = self.attempt({"a.fa": b">0\nACGT\n"}, 5000, IN_A_STATE="1", NO_DESCRIPTORS="1")
+        self.assertIn("Too many open files", result.stderr)
+        self.assertEqual(result.stdout.splitlines()[1:], ["0 0 ACGT"], result.stderr)
+
     def test_so_does_one_whose_copy_differs_only_in_the_middle(self):
         text = fastq(self.many[:500])
         for host in "012":
@@ -155,7 +161,8 @@ class Paths(unittest.TestCase):
     def test_a_node_that_is_added_twice_fails_the_job(self):
         for how in ["twice", "shared"]:
             result = programs.run([*programs.launcher(2), programs.program("random-paths"), how])
-            self.assertEqual(result.stderr.count("node 7 was added to Paths twice"), 2, result.stderr)
+            self.assertEqual(result.stderr.count("node 7 was added to Paths twice"), 2,
+                             result.stderr)
 
 
 if __name__ == "__main__":

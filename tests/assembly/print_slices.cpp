@@ -4,8 +4,11 @@
 //
 // The shell command in AFTER_OPEN runs in rank 0 of the first generation, once the files are open.
 // It has that process's id in $PPID. With NESTED, each slice's first read has the next slice read
-// meanwhile. With IN_A_STATE, the slices are first read in a phase of a State. ALLOWS_REPEATS sets
-// that option.
+// meanwhile. With IN_A_STATE, all are first read by each slice of a resumable phase, in which
+// NO_DESCRIPTORS has rank 1 use up its descriptors. ALLOWS_REPEATS sets that option.
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <cstdlib>
 #include <iostream>
 #include <relay/read_slices.hpp>
@@ -14,14 +17,27 @@
 
 namespace {
 
+void use_up_descriptors() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = 256;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  while (::dup(STDERR_FILENO) >= 0) continue;
+}
+
 relay::Status read_in_a_state(relay::Job& job, const relay::ReadSlices& reads,
                               relay::Checkpoints& checkpoints) {
   relay::Updates updates{job};
   relay::State state{checkpoints, updates};
-  return state.run(1, [&](std::uint64_t /*phase*/) {
-    for (std::uint64_t slice = 0; slice < reads.slices(); ++slice)
-      reads.for_each_read(slice, [](const relay::Read&) {});
-  });
+  if (state.restore() == relay::Status::failed) return relay::Status::failed;
+  const auto make = [](std::uint64_t /*slice*/, const relay::ReadSlices& all, bool is_greedy) {
+    if (is_greedy) use_up_descriptors();
+    for (std::uint64_t slice = 0; slice < all.slices(); ++slice)
+      all.for_each_read(slice, [](const relay::Read&) {});
+  };
+  const bool is_greedy =
+      std::getenv("NO_DESCRIPTORS") != nullptr && job.generation() == 0 && job.rank() == 1;
+  return state.run_resumable(relay::Phase{0}, 6, make, reads, is_greedy);
 }
 
 relay::Status print(relay::Job& job, relay::ReadSlices& reads, relay::Checkpoints& checkpoints) {

@@ -10,7 +10,8 @@ class LateCalls(unittest.TestCase):
     def assert_right(self, case, *wrapper):
         result = run([*launcher(2, 2), "--key-file", new_key(self), *wrapper,
                       program("encryption-late-calls"), case])
-        self.assertEqual((result.returncode, result.stdout.split()), (0, ["right"] * 2), result.stderr)
+        self.assertEqual((result.returncode, result.stdout.split()), (0, ["right"] * 2),
+                         result.stderr)
 
     def test_a_global_sends(self):
         self.assert_right("send")

@@ -3,7 +3,8 @@
 import re
 import unittest
 
-from programs import launcher, new_job, program, reserve_port, run, started, finish, temporary_folder
+from programs import (finish, launcher, new_job, program, reserve_port, run, started,
+                      temporary_folder)
 from subject import assert_right, new_key
 
 OPENSSL_CNF = "openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n[c]\n"
@@ -15,8 +16,9 @@ def subject():
 
 class Settings(unittest.TestCase):
     def test_no_flag_of_the_launcher_takes_an_empty_value(self):
-        flags = re.findall(r"^  (--[\w-]+) [A-Z]", run([program("relay"), "run", "--help"]).stdout, re.M)
-        self.assertLessEqual({"--key-file", "--secret-file", "--checkpoint-dir", "--name"}, set(flags))
+        usage = run([program("relay"), "run", "--help"]).stdout
+        flags = set(re.findall(r"^  (--[\w-]+) [A-Z]", usage, re.M))
+        self.assertLessEqual({"--key-file", "--secret-file", "--checkpoint-dir", "--name"}, flags)
         for flag in flags:
             with self.subTest(flag):
                 result = run([program("relay"), "run", "-n", 1, flag, "", *subject()])

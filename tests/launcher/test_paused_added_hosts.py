@@ -1,4 +1,4 @@
-"""Hosts that were added to a job keep a rerun from taking its directory, also while they are paused."""
+"""Hosts that were added to a job keep a rerun from its directory, also while they are paused."""
 
 import signal
 import unittest
@@ -16,7 +16,8 @@ class PausedAddedHosts(RerunTest, JoiningTest):
         self.start_job(2)
         self.hold("making", 2, range(5))
         for host in 2, 3, 4:
-            self.join(host, f"{address(0)}:{self.port}", prefix=self.machines.on(host), WORK="sample")
+            self.join(host, f"{address(0)}:{self.port}", prefix=self.machines.on(host),
+                      WORK="sample")
         self.release()
         wait_until(lambda: (2, "held making 2") in self.said, "phase 1 is committed")
         self.send(signal.SIGSTOP, [2, 3, 4])

@@ -85,11 +85,13 @@ class BeforeTheJoin(LoadedFilesTest):
     def check(self, before, name, **options):
         for first in ["", "import relay\n"]:
             with self.subTest(first):
-                self.assert_only_the_same_pass(first + before + JOIN + CALM + COMMITS, name, **options)
+                self.assert_only_the_same_pass(first + before + JOIN + CALM + COMMITS, name,
+                                               **options)
 
     def test_a_library_of_the_working_directory(self):
         load = LIBRARY.replace("./", "") + "weight()\n"
-        self.check(load, "libweight.so", LD_LIBRARY_PATH=":" + os.environ.get("LD_LIBRARY_PATH", ""))
+        self.check(load, "libweight.so",
+                   LD_LIBRARY_PATH=":" + os.environ.get("LD_LIBRARY_PATH", ""))
 
     def test_a_library_without_a_build_id_after_a_change_of_folder(self):
         self.check(LIBRARY + "weight()\nimport os\nos.chdir('/')\n", "libweight.so")

@@ -103,10 +103,11 @@ class Searching(SiteTest):
         puppet = ["sh", "-c", 'exec "$0" . >>events', BIN / "launcher-puppet"]
         for node in range(3):
             self.start(*on_host(HOSTS[node]), *launcher(node), "--join-port", 7001, *puppet, **JOB)
-        wait_until(lambda: events.exists() and events.read_text().count("must_apply") == 3, "it runs")
+        wait_until(lambda: events.exists() and events.read_text().count("must_apply") == 3,
+                   "it runs")
         for node, port in [(3, 7000), (4, 7001)]:
-            self.start(*on_host(HOSTS[1]), "relay", "run", "-n", 1, "--nodes", 3, "--node-rank", node,
-                       "--join", f"node1:{port}", *puppet, **JOB)
+            self.start(*on_host(HOSTS[1]), "relay", "run", "-n", 1, "--nodes", 3,
+                       "--node-rank", node, "--join", f"node1:{port}", *puppet, **JOB)
         wait_until(lambda: events.read_text().count('"must_apply":true') == 2, "both have applied")
 
     def test_a_timeout_names_every_address(self):
