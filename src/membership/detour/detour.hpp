@@ -23,6 +23,9 @@ class Detour {
   const PeerStatus& status() const { return status_; }
   Route* route() { return route_ ? &*route_ : nullptr; }
   bool has_route() const { return route_.has_value(); }
+  std::optional<AgentId> third() const {
+    return route_ ? std::optional{route_->third()} : std::nullopt;
+  }
   /// The last answer that came by a route.
   std::optional<Time> answered_at() const { return answered_at_; }
   void send(const wire::Bytes& message, Time now);
@@ -49,6 +52,7 @@ class Detour {
   bool is_troubled(const PeerStatus& direct) const {
     return !is_sound(direct) || (has_had_parcel_ && !direct.is_connected);
   }
+  void note_working_path(AgentId third, Time time);
   bool calls_for_a_third(const PeerStatus& direct) const;
   /// When the timeout is over, as far as thirds are concerned.
   Time timeout_ends_at(Duration timeout, const Search& search, Time now) const;
@@ -66,11 +70,13 @@ class Detour {
 
   /// When each third's path to the peer last worked, by its latest word.
   std::map<AgentId, Time> worked_at_;
+  /// The latest of those.
+  Time last_worked_at_{};
   bool is_due_ = false;
-  /// The round that is to settle it. Never, until that has begun.
+  /// The first round since then, and the first such that a third has answered in time. Later ones
+  /// don't put off the verdict, or thirds that are always slow would for ever.
   Time last_round_ = never;
-  /// When the last question was put that a third answered in time.
-  Time answered_for_{};
+  Time answered_round_ = never;
   /// When it last answered a third's third.
   std::optional<Time> alive_at_;
   bool is_ruled_out_ = false;
