@@ -40,6 +40,8 @@ void bind_builds(py::module_& module) {
   module.def("set_own_script", bootstrap::set_own_script);
   module.def("is_the_systems",
              [](const std::string& path) { return bootstrap::is_the_systems(path); });
+  module.def("note_program_folder", bootstrap::note_program_folder);
+  module.def("note_unknown_module", bootstrap::note_unknown_module);
   module.def("name_library", bootstrap::name_library);
   module.def("note_module", [](const std::string& name, const std::string& path,
                                const std::string& content, bool is_as_its_file) {

@@ -1,13 +1,16 @@
 """Tells Relay which script and modules this process runs, so that a job has one version of each.
 
-From the import of this on, each module is read as it begins to run, whatever has found it.
+From the import of this on, each module is read as it begins to run, whatever has found it. One that
+`import` has found goes by its name. One that was asked for by its path has no name that means
+anything, and goes by that path.
 """
 
-import ast
 import contextlib
+import gc
 import hashlib
 import os
 import stat
+import struct
 import sys
 import time
 import types
@@ -18,36 +21,48 @@ from typing import Any
 
 from relay import _native
 
-_CONSTANTS = (bool, int, float, complex, str, bytes, type(None))
+Namespace = dict[str, Any]
 
 
-def _start_of_process() -> float:
-    """As a file's time. It may be that of a wrapper that has become this interpreter."""
+def _start_of_python() -> "float | None":
+    """As a file's time. None if it may be much later than the start of the process."""
     with contextlib.suppress(OSError), open("/proc/self/stat", "rb") as status:
-        ticks = int(status.read().rpartition(b")")[2].split()[19])
-        boot = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
-        return boot + ticks / os.sysconf("SC_CLK_TCK")
-    return 0
+        fields = status.read().rpartition(b")")[2].split()
+        faults_of_children, ticks = int(fields[8]), int(fields[19])
+        # A wrapper may have run commands that put the files in place, and then become Python.
+        if faults_of_children == 0:
+            boot = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+            return boot + (ticks + 1) / os.sysconf("SC_CLK_TCK")
+    return None
 
 
-_START = _start_of_process()
+_START = _start_of_python()
 
 
 def _is_exempt(name: str, path: str) -> bool:
     """Installed packages may lie in a folder of the standard library."""
     library = os.path.dirname(contextlib.__file__)
     is_pythons = path.startswith(library + "/") and "-packages/" not in path.removeprefix(library)
-    return (is_pythons or name.split(".")[0] in ("relay", "__main__", "__mp_main__")
-            or _native.is_the_systems(os.fsencode(path)))
+    return is_pythons or name.split(".")[0] == "relay" or _native.is_the_systems(os.fsencode(path))
 
 
-def _namespace_of(module: types.ModuleType) -> dict[str, Any]:
+def _namespace_of(module: types.ModuleType) -> Namespace:
     """A plain look at any attribute would have a lazy module load itself."""
-    namespace: dict[str, Any] = object.__getattribute__(module, "__dict__")
+    namespace: Namespace = object.__getattribute__(module, "__dict__")
     return namespace
 
 
-def _read(path: str, namespace: dict[str, Any]) -> "bytes | None":
+def _modules_among(values: "list[Any]") -> list[types.ModuleType]:
+    return [value for value in values if issubclass(type(value), types.ModuleType)]
+
+
+def _frames_from(frame: "types.FrameType | None") -> Iterator[types.FrameType]:
+    while frame is not None:
+        yield frame
+        frame = frame.f_back
+
+
+def _read(path: str, namespace: Namespace) -> "bytes | None":
     """Its loader can also read from an archive."""
     with contextlib.suppress(OSError, ValueError), open(path, "rb") as file:
         return file.read()
@@ -73,136 +88,152 @@ def _is_source_of(source: bytes, code: types.CodeType) -> bool:
     return False
 
 
-def _may_have_changed(path: str) -> bool:
-    """Since the process began. So may the archive that it is in, or a link on the way to it."""
-    for place in {os.path.realpath(path), path, *map(str, PurePath(path).parents)}:
-        with contextlib.suppress(OSError):
-            status = os.lstat(place)
-            if not stat.S_ISDIR(status.st_mode) and status.st_ctime > _START:
-                return True
-    return False
-
-
-def _functions_in(namespace: dict[str, Any], path: str) -> Iterator[types.CodeType]:
-    for value in list(namespace.values()):
-        for member in list(vars(value).values()) if issubclass(type(value), type) else [value]:
-            if issubclass(type(member), types.FunctionType) and member.__code__.co_filename == path:
-                yield member.__code__
-
-
-def _code_within(code: types.CodeType) -> Iterator[types.CodeType]:
-    for constant in code.co_consts:
-        if isinstance(constant, types.CodeType):
-            yield constant
-            yield from _code_within(constant)
-
-
-def _constants_in(tree: ast.Module) -> dict[str, object]:
-    """Those that the module binds once, at its top level."""
-    stores = [node.id for node in ast.walk(tree)
-              if isinstance(node, ast.Name) and not isinstance(node.ctx, ast.Load)]
-    constants = {}
-    for statement in tree.body:
-        if isinstance(statement, (ast.Assign, ast.AnnAssign)) and statement.value is not None:
-            target = statement.targets[0] if isinstance(statement, ast.Assign) else statement.target
-            if isinstance(target, ast.Name) and stores.count(target.id) == 1:
-                with contextlib.suppress(ValueError, TypeError):
-                    constants[target.id] = ast.literal_eval(statement.value)
-    return {name: value for name, value in constants.items() if type(value) in _CONSTANTS}
-
-
-def _could_have_made(source: bytes, path: str, namespace: dict[str, Any]) -> bool:
-    """Of a module that has run, only its functions and its values are left to tell by."""
-    try:
-        tree = ast.parse(source)
-        written = set(map(_describe, _code_within(compile(tree, path, "exec", dont_inherit=True))))
-    except (SyntaxError, ValueError):
-        return False
-    return (written.issuperset(map(_describe, _functions_in(namespace, path)))
-            and all(type(namespace.get(name)) is type(value) and namespace[name] == value
-                    for name, value in _constants_in(tree).items()))
-
-
-def _remains_of(path: str, namespace: dict[str, Any]) -> str:
-    values = [(name, value) for name, value in list(namespace.items())
-              if type(value) in _CONSTANTS and not name.startswith("__")]
-    return _describe((*_functions_in(namespace, path), *values))
-
-
-def _note(name: str, path: str, content: "bytes | str") -> None:
-    """A text describes a module that its file does not stand for."""
-    is_as_its_file = isinstance(content, bytes)
-    _native.note_module(os.fsencode(name), os.fsencode(path), os.fsencode(content), is_as_its_file)
-
-
-def _note_library(name: str, path: str) -> None:
-    _native.name_library(os.fsencode(path), b"" if _is_exempt(name, path) else os.fsencode(name))
-
-
-def _note_earlier_module(name: str, path: str, namespace: dict[str, Any]) -> None:
-    is_in_doubt = _may_have_changed(path)
-    if code := _running_code(namespace):
-        return _note(name, path, _content_of(code, path, namespace, is_in_doubt))
-    source = _read(path, namespace)
-    has_run = "__builtins__" in namespace  # A lazy module has not.
-    if source is not None and not (is_in_doubt and has_run and path.endswith(".py")
-                                   and not _could_have_made(source, path, namespace)):
-        _note(name, path, source)
-    # One that a program has made up may claim any file.
-    elif getattr(namespace.get("__spec__"), "has_location", False):
-        _note(name, path, _remains_of(path, namespace))
-
-
-def _running_code(namespace: dict[str, Any]) -> "types.CodeType | None":
-    frame: "types.FrameType | None" = sys._getframe()
-    while frame is not None:
-        if frame.f_globals is namespace and frame.f_code.co_name == "<module>":
-            return frame.f_code
-        frame = frame.f_back
-    return None
-
-
-def _content_of(code: types.CodeType, path: str, namespace: dict[str, Any],
+def _content_of(code: types.CodeType, path: str, namespace: Namespace,
                 is_in_doubt: bool) -> "bytes | str":
+    """The file, or a description of the code if the file does not stand for that."""
     source = _read(path, namespace)
     if source is None or (is_in_doubt and path.endswith(".py") and not _is_source_of(source, code)):
         return _describe(code)
     return source
 
 
-def _is_newer_than_its_cache(path: str, namespace: dict[str, Any]) -> bool:
+def _note(name: str, path: str, content: "bytes | str") -> None:
+    _native.note_module(os.fsencode(name), os.fsencode(os.path.abspath(path)),
+                        os.fsencode(content), isinstance(content, bytes))
+
+
+def _name_of_script(namespace: Namespace) -> str:
+    """As runpy runs it: it has one only if it was found as a module."""
+    return str(getattr(namespace.get("__spec__"), "name", ""))
+
+
+def _is_newer_than_its_cache(path: str, namespace: Namespace) -> bool:
     """Python may still run the cache: it misses an edit that keeps the size and the second."""
     with contextlib.suppress(OSError, KeyError, TypeError):
         return os.stat(path).st_mtime_ns > os.stat(namespace["__cached__"]).st_mtime_ns
     return False
 
 
+def _is_importing(caller: "types.FrameType | None") -> bool:
+    """Whether the loader that has these frames works for `import` or for reload()."""
+    for frame in _frames_from(caller):
+        if frame.f_code.co_name in ("_load_unlocked", "_exec"):
+            return True
+        if frame.f_code.co_name != "exec_module" and frame.f_code.co_filename[:8] != "<frozen ":
+            break
+    return False
+
+
 def _note_running(code: types.CodeType) -> None:
-    """Whoever is about to run that code has called this. It counts if that is a module's loader."""
+    """Whoever is about to run that code has called this. It counts for a loader, and for runpy."""
     caller = sys._getframe().f_back
     for frame in filter(None, (caller, caller and caller.f_back)):
-        if frame.f_code.co_name not in ("exec_module", "load_module"):
+        if frame.f_code.co_name == "_run_code" and frame.f_globals.get("__name__") == "runpy":
+            namespace = frame.f_locals["run_globals"]
+            _note_code(_name_of_script(namespace), code, namespace)
+        elif frame.f_code.co_name in ("exec_module", "load_module"):
+            for namespace in map(_namespace_of, _modules_among(list(frame.f_locals.values()))):
+                name = str(namespace.get("__name__")) if _is_importing(frame) else ""
+                _note_code(name, code, namespace)
+
+
+def _note_code(name: str, code: types.CodeType, namespace: Namespace,
+               is_in_doubt: bool = False) -> None:
+    path = namespace.get("__file__")
+    if isinstance(path, str) and not _is_exempt(name, path):
+        is_in_doubt = is_in_doubt or _is_newer_than_its_cache(path, namespace)
+        _note(name, path, _content_of(code, path, namespace, is_in_doubt))
+
+
+def _name_library(name: str, path: str, has_a_name: bool) -> None:
+    if _is_exempt(name, path):
+        _native.name_library(os.fsencode(path), b"")
+    elif has_a_name:
+        _native.name_library(os.fsencode(path), os.fsencode(name))
+
+
+def _note_loading(name: str, path: str) -> None:
+    _name_library(name, path, _is_importing(sys._getframe().f_back))
+
+
+def _has_changed(path: str) -> bool:
+    """Since Python began. So may the archive that it is in, or a link on the way to it."""
+    for place in {os.path.realpath(path), path, *map(str, PurePath(path).parents)}:
+        with contextlib.suppress(OSError):
+            status = os.lstat(place)
+            if _START and _START < status.st_ctime <= time.time():
+                if not stat.S_ISDIR(status.st_mode):
+                    return True
+    return False
+
+
+def _is_as_in_an_older_cache(path: str, namespace: Namespace) -> bool:
+    """Then it has only got another mode or another link."""
+    with contextlib.suppress(OSError, KeyError, TypeError, struct.error):
+        source = os.stat(path)
+        with open(namespace["__cached__"], "rb") as cache:
+            header = struct.unpack("<4xIII", cache.read(16))
+            return (header == (0, int(source.st_mtime), source.st_size)
+                    and source.st_mtime <= os.fstat(cache.fileno()).st_mtime < (_START or 0))
+    return False
+
+
+def _note_finished(name: str, path: str, namespace: Namespace) -> None:
+    """Nothing is left of the code that has run, so only an unchanged file can stand for it."""
+    content: "bytes | str | None" = _read(path, namespace)
+    if content is None:
+        # One that a program has made up may claim any file.
+        if not getattr(namespace.get("__spec__"), "has_location", False):
+            return
+        # A bundled program has no sources.
+        with contextlib.suppress(Exception):
+            content = _describe(namespace["__loader__"].get_code(namespace["__name__"]))
+    has_run = "__builtins__" in namespace  # A lazy module has not.
+    if content is None or (has_run and _has_changed(path)
+                           and not _is_as_in_an_older_cache(path, namespace)):
+        _native.note_unknown_module(os.fsencode(namespace["__name__"]), os.fsencode(path))
+    else:
+        _note(name, path, content)
+
+
+def _running_modules() -> list[types.FrameType]:
+    return [frame for frame in _frames_from(sys._getframe()) if frame.f_code.co_name == "<module>"
+            and frame.f_code.co_filename == frame.f_globals.get("__file__")]
+
+
+def _main_namespace() -> Namespace:
+    return getattr(sys.modules.get("__main__"), "__dict__", {})
+
+
+def _note_earlier_modules() -> None:
+    running = {id(frame.f_globals): frame for frame in _running_modules()}
+    running.pop(id(_main_namespace()), None)
+    imported = {id(module): module for module in _modules_among(list(sys.modules.values()))}
+    others = {id(module): module for module in _modules_among(gc.get_objects())}
+    for module in (others | imported).values():
+        namespace = _namespace_of(module)
+        own_name, path = namespace.get("__name__"), namespace.get("__file__")
+        if not isinstance(own_name, str) or not isinstance(path, str) or own_name == "__main__":
             continue
-        for module in [value for value in frame.f_locals.values()
-                       if issubclass(type(value), types.ModuleType)]:
-            namespace = _namespace_of(module)
-            name, path = namespace.get("__name__"), namespace.get("__file__")
-            if isinstance(name, str) and isinstance(path, str) and not _is_exempt(name, path):
-                # A loader of plugins may give all of them one name.
-                if sys.modules.get(name) is not module:
-                    name = f"{name} ({os.path.basename(path)})"
-                is_in_doubt = _is_newer_than_its_cache(path, namespace)
-                _note(name, path, _content_of(code, path, namespace, is_in_doubt))
+        name = own_name if id(module) in imported else ""
+        if isinstance(namespace.get("__loader__"), ExtensionFileLoader):
+            _name_library(own_name, path, bool(name))
+        elif frame := running.pop(id(namespace), None):
+            _note_code(name, frame.f_code, namespace, _has_changed(path))
+        elif not _is_exempt(own_name, path) and not path.endswith(".so"):
+            _note_finished(name, path, namespace)
+    for frame in running.values():
+        _note_code(_name_of_script(frame.f_globals), frame.f_code, frame.f_globals, True)
 
 
 def _digest_of_the_script() -> str:
     """Empty if there is no such file, as with -c, whose code is part of the command."""
-    main = getattr(sys.modules.get("__main__"), "__dict__", {})
-    path, code = main.get("__file__"), _running_code(main)
+    main = _main_namespace()
+    path = main.get("__file__")
     contents: "list[bytes | str | None]" = []
     if isinstance(path, str):
-        contents.append(_read(path, main) if code is None
-                        else _content_of(code, path, main, _may_have_changed(path)))
+        codes = [frame.f_code for frame in _running_modules() if frame.f_globals is main]
+        contents.append(_content_of(codes[0], path, main, True) if codes else _read(path, main))
     # Under a profiler or a debugger, the main module is that tool, and the script is in argv.
     contents += [_read(word, {}) for word in sys.argv[:1] if word != path and os.path.isfile(word)]
     return "".join(hashlib.sha256(os.fsencode(content)).hexdigest()
@@ -218,17 +249,6 @@ def note_the_script() -> None:
     _native.set_own_script(_DIGEST_AT_IMPORT or _digest_of_the_script())
 
 
-def _watch_modules() -> None:
-    _native.watch_modules(_note_running, _note_library)
-    for module in list(sys.modules.values()):
-        namespace = _namespace_of(module) if issubclass(type(module), types.ModuleType) else {}
-        name, path = namespace.get("__name__"), namespace.get("__file__")
-        if not isinstance(name, str) or not isinstance(path, str):
-            continue
-        if isinstance(namespace.get("__loader__"), ExtensionFileLoader):
-            _note_library(name, path)
-        elif not _is_exempt(name, path) and not path.endswith(".so"):
-            _note_earlier_module(name, path, namespace)
-
-
-_watch_modules()
+_native.note_program_folder(os.fsencode(os.path.abspath(sys.path[0] if sys.path else "")))
+_native.watch_modules(_note_running, _note_loading)
+_note_earlier_modules()

@@ -14,7 +14,8 @@ namespace relay::bootstrap {
 struct FileVersion {
   /// Empty unless it was loaded after the join, and a newcomer can look at it there.
   std::string path;
-  /// A library's file name, or a module's dotted name.
+  /// A library's file name, a module's dotted name, or the place of one that was asked for by its
+  /// path.
   std::string name;
   std::uint64_t digest = 0;
   /// The process has loaded another version from the same place since.

@@ -9,12 +9,42 @@
 #include <utility>
 
 #include "bootstrap/program_build.hpp"
+#include "os/address.hpp"
 #include "os/lasting.hpp"
+#include "os/text.hpp"
+#include "relay/base/error.hpp"
 
 namespace relay::bootstrap {
 namespace {
 
+namespace fs = std::filesystem;
+
+/// Empty if it is gone.
+fs::path real_path(const char* link) {
+  std::error_code gone;
+  return fs::read_symlink(link, gone);
+}
+
 struct Registry {
+  /// Hosts may have the program or its work in different folders. So this is the path from the
+  /// nearer of those, if it lies below one.
+  std::string place_of(const fs::path& whole_path) const {
+    std::string place = whole_path;
+    for (const fs::path& folder : {first_working_folder, program_folder}) {
+      const std::string rest = whole_path.lexically_relative(folder);
+      if (!rest.empty() && !rest.starts_with("../") && rest.size() < place.size()) place = rest;
+    }
+    return place;
+  }
+
+  /// Empty if it is exempt. Plugins that are opened by their paths may well share a file name.
+  std::string name_of(const Library& library) {
+    const bool goes_by_name = !has_begun || library.is_searched_for;
+    const std::string usual =
+        goes_by_name ? library.whole_path.filename().string() : place_of(library.whole_path);
+    return names_of_libraries.try_emplace(library.path, usual).first->second;
+  }
+
   void note(const std::string& name, const std::string& path, std::uint64_t digest,
             bool is_as_its_file) {
     std::vector<FileVersion>& versions = by_name_and_path[{name, path}];
@@ -36,6 +66,9 @@ struct Registry {
   std::mutex lock;
   std::map<std::pair<std::string, std::string>, std::vector<FileVersion>> by_name_and_path;
   std::map<std::string, std::string> names_of_libraries;
+  fs::path first_working_folder = real_path("/proc/self/cwd");
+  fs::path program_folder = real_path("/proc/self/exe").parent_path();
+  std::string unknown_module;
   FileVersions of_the_job;
   std::uint64_t loads_seen = 0;
   bool has_begun = false;
@@ -62,12 +95,9 @@ void look_for_libraries() {
   std::uint64_t loads = registry()->loads_seen;
   const std::vector<Library> libraries = own_libraries_if_changed(loads);
   const LockedRegistry known;
-  for (const auto& [path, digest] : libraries) {
-    const auto named = known->names_of_libraries.find(path);
-    const std::string name = named != known->names_of_libraries.end()
-                                 ? named->second
-                                 : std::filesystem::path{path}.filename().string();
-    if (!name.empty()) known->note(name, path, digest, /*is_as_its_file=*/true);
+  for (const Library& library : libraries) {
+    const std::string name = known->name_of(library);
+    if (!name.empty()) known->note(name, library.path, library.digest, /*is_as_its_file=*/true);
   }
   known->loads_seen = loads;
 }
@@ -81,9 +111,18 @@ bool look_for_late_libraries() {
 
 }  // namespace
 
+void note_program_folder(const std::string& folder) {
+  registry()->program_folder = folder;
+}
+
 void note_module(const std::string& name, const std::string& path, std::uint64_t digest,
                  bool is_as_its_file) {
-  registry()->note(name, path, digest, is_as_its_file);
+  const LockedRegistry known;
+  known->note(name.empty() ? known->place_of(path) : name, path, digest, is_as_its_file);
+}
+
+void note_unknown_module(const std::string& name, const std::string& path) {
+  registry()->unknown_module = concat(name, " than ", path);
 }
 
 void name_library(const std::string& path, const std::string& name) {
@@ -93,6 +132,12 @@ void name_library(const std::string& path, const std::string& name) {
 LoadedFiles begin_late_files() {
   look_for_libraries();
   const LockedRegistry known;
+  if (!known->unknown_module.empty()) {
+    throw MisuseError(concat(
+        "this process on ", os::host_name(), " may run another build of ", known->unknown_module,
+        ", which changed before Relay could read it. Start it again, or import "
+        "relay before that module"));
+  }
   if (!std::exchange(known->has_begun, true)) known->is_compared = true;
   // Libraries from two folders can have one name.
   std::map<std::string, std::set<std::uint64_t>> digests;

@@ -12,14 +12,20 @@
 
 namespace relay::bootstrap {
 
-/// An interpreter runs this module. Unless `is_as_its_file`, it has that digest only in memory.
+/// For an interpreter: where its script is. Paths below that are compared from there on.
+void note_program_folder(const std::string& folder);
+/// An interpreter runs this module, which goes by its whole path if it has no name. Unless
+/// `is_as_its_file`, it has that digest only in memory.
 void note_module(const std::string& name, const std::string& path, std::uint64_t digest,
                  bool is_as_its_file);
+/// It has run a module whose file has changed since.
+void note_unknown_module(const std::string& name, const std::string& path);
 /// An interpreter loads that library as the module of this name, or as one of its own if that is
 /// empty.
 void name_library(const std::string& path, const std::string& name);
 
-/// Returns what this process has loaded so far. Whatever follows the first call is late.
+/// Returns what this process has loaded so far. Whatever follows the first call is late. Throws
+/// MisuseError after note_unknown_module().
 LoadedFiles begin_late_files();
 
 /// Whether it has loaded any since it joined, or since the last comparison that passed.

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "channel/checksum.hpp"
+#include "os/environment.hpp"
 #include "os/lasting.hpp"
 #include "os/text.hpp"
 
@@ -188,6 +189,31 @@ bool is_a_library_of_the_program(const dl_phdr_info& object) {
                           {"librelay.", "librelay++.", "librelay-convey.", "libpython3"});
 }
 
+fs::path whole_path_of(const dl_phdr_info& object) {
+  const fs::path path = object.dlpi_name;
+  if (path.is_absolute()) return path.lexically_normal();
+  return fs::path{file_mapped_at(start_of(object)).path}.parent_path() / path.filename();
+}
+
+bool has_soname(const dl_phdr_info& object) {
+  for (const auto& segment : segments_of(object)) {
+    if (segment.p_type != PT_DYNAMIC) continue;
+    const std::string_view bytes = bytes_of(object, segment);
+    const std::span entries{reinterpret_cast<const ElfW(Dyn)*>(bytes.data()),
+                            bytes.size() / sizeof(ElfW(Dyn))};
+    return std::ranges::count(entries, DT_SONAME, &ElfW(Dyn)::d_tag) > 0;
+  }
+  return false;
+}
+
+bool is_in_the_search_path(const fs::path& path) {
+  std::istringstream folders{os::text_from_environment("LD_LIBRARY_PATH").value_or("")};
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    if (folder / path.filename() == path) return true;
+  }
+  return false;
+}
+
 /// It changes whenever a library is loaded.
 std::uint64_t count_of_loads() {
   std::uint64_t count = 0;
@@ -225,7 +251,8 @@ std::vector<Library> own_libraries_if_changed(std::uint64_t& loads_seen) {
   if (loads == loads_seen) return libraries;
   for_each_object([&](const dl_phdr_info& object) {
     if (is_a_library_of_the_program(object))
-      libraries.push_back({object.dlpi_name, digest_of(object)});
+      libraries.push_back({object.dlpi_name, whole_path_of(object), digest_of(object),
+                           has_soname(object) || is_in_the_search_path(object.dlpi_name)});
   });
   loads_seen = loads;
   return libraries;

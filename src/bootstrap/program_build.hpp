@@ -17,7 +17,10 @@ void set_own_script(std::string digest);
 struct Library {
   /// As the loader has it, so it may be relative, or a bare name.
   std::string path;
+  std::filesystem::path whole_path;
   std::uint64_t digest = 0;
+  /// It has a name to be linked by, or lies in a folder of LD_LIBRARY_PATH.
+  bool is_searched_for = false;
 };
 
 /// Those that are loaded now, but for the system's, an interpreter's and Relay's, since hosts

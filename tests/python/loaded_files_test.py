@@ -29,9 +29,10 @@ CALM = "def before_phase(job, phase): pass\n"
 
 MODULE = "def weight(): return __import__('model').WEIGHT\n"
 BY_ITS_PATH = """
-def weight():
+def weight(path="model.py"):
+    global module
     import importlib.util as util
-    spec = util.spec_from_file_location("plugin", "model.py")
+    spec = util.spec_from_file_location("plugin", path)
     module = util.module_from_spec(spec)
     spec.loader.exec_module(module)
     return module.WEIGHT
@@ -100,16 +101,22 @@ class BeforeTheJoin(LoadedFilesTest):
         self.check("import sys\nsys.path.append('model.zip')\nimport model\n" + MODULE, "model",
                    prepare=zip_the_model)
 
-    def test_a_module_that_is_edited_after_its_import(self):
-        edit = "with open('model.py', 'w') as file: file.write('WEIGHT = 2\\n')\n"
-        self.check("import model\n" + edit + MODULE, "model")
+    def test_a_module_that_is_asked_for_by_its_path(self):
+        self.check(BY_ITS_PATH + "weight()\n", "model.py")
 
-    def test_or_removed(self):
-        self.check("import model, os\nos.remove('model.py')\n" + MODULE, "model")
+    def test_one_that_runpy_runs(self):
+        run = "def weight(): return __import__('runpy').run_path('model.py')['WEIGHT']\nweight()\n"
+        self.assert_only_the_same_pass("import relay\n" + run + JOIN + CALM + COMMITS, "model.py")
 
-    def test_a_file_that_is_only_touched_is_the_same(self):
-        touch = "if os.environ['RELAY_RANK'] == '0': os.utime('model.py')\n"
-        ran = self.launch("import model, os\n" + touch + MODULE + JOIN + CALM + COMMITS, [2, 2])
+    def test_one_that_is_edited_or_removed_after_its_import(self):
+        for change in ["open('model.py', 'w').write('WEIGHT = 2\\n')", "os.remove('model.py')"]:
+            script = f"import model, os\n{change}\n" + MODULE + JOIN + CALM + COMMITS
+            self.assert_only_the_same_pass("import relay\n" + script, "model")
+            self.assertIn("import relay before that module", self.launch(script, [1, 2]).stderr)
+
+    def test_a_wrapper_may_put_the_files_in_place(self):
+        ran = self.launch("import model\n" + MODULE + JOIN + CALM + COMMITS, [2, 2],
+                          "sh", "-c", 'sleep 0.1; touch $RELAY_RANK/model.py; exec "$@"', "-")
         self.assertEqual(ran.stdout, "4\n", ran.stderr)
 
 
@@ -118,7 +125,7 @@ class AfterTheJoin(LoadedFilesTest):
         self.assert_only_the_same_pass(JOIN + MODULE + CALM + COMMITS, "model")
 
     def test_one_that_no_finder_is_asked_for(self):
-        self.assert_only_the_same_pass(JOIN + BY_ITS_PATH + CALM + COMMITS, "plugin")
+        self.assert_only_the_same_pass(JOIN + BY_ITS_PATH + CALM + COMMITS, "model.py")
 
     def test_one_whose_cache_runs_in_its_place(self):
         self.assert_only_the_same_pass(JOIN + MODULE + CALM + COMMITS, "model",
@@ -130,6 +137,14 @@ class AfterTheJoin(LoadedFilesTest):
 
     def test_a_library(self):
         self.assert_only_the_same_pass(JOIN + LIBRARY + CALM + COMMITS, "libweight.so")
+
+    def test_files_of_one_name_may_differ_if_they_are_asked_for_by_their_paths(self):
+        for load, file in [(BY_ITS_PATH, "model.py"), (LIBRARY, "libweight.so")]:
+            own = ("import os\nrank = os.environ['RELAY_RANK']\nos.mkdir(rank)\n"
+                   f"os.rename('{file}', rank + '/{file}')\n"
+                   f"weight.__defaults__ = (rank + '/{file}',)\n")
+            ran = self.launch(JOIN + load + own + CALM + COMMITS, [1, 2])
+            self.assertEqual(ran.stdout, "3\n", ran.stderr)
 
     def test_a_job_may_allow_them(self):
         ran = self.launch(JOIN + MODULE + CALM + COMMITS, [1, 2], "--commands-differ")
