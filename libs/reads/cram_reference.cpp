@@ -1,6 +1,7 @@
 #include "reads/cram_reference.hpp"
 
 #include <fmt/format.h>
+#include <htslib/cram.h>
 #include <htslib/hfile.h>
 #include <htslib/kstring.h>
 #include <strings.h>
@@ -25,6 +26,18 @@ std::string tag_of_sequence(sam_hdr_t& header, const std::string& name, const ch
                                                                                   : "";
 }
 
+/// Without REF_PATH, htslib asks a public server for any MD5 that its cache lacks. That variable is
+/// the program's, so htslib's own copy of the header loses those instead.
+void keep_from_servers(htsFile& stream) {
+  sam_hdr_t& header = *cram_fd_get_header(stream.fp.cram);
+  for (int number = 0; number < sam_hdr_nref(&header); ++number) {
+    const std::string name = sam_hdr_tid2name(&header, number);
+    if (find_file_by_md5(tag_of_sequence(header, name, "M5"))) continue;
+    if (sam_hdr_remove_tag_id(&header, "SQ", "SN", name.c_str(), "M5") < 0)
+      throw Malformed("its header is damaged");
+  }
+}
+
 }  // namespace
 
 CramReference::CramReference(htsFile& stream, sam_hdr_t& header, const std::string& given,
@@ -33,9 +46,7 @@ CramReference::CramReference(htsFile& stream, sam_hdr_t& header, const std::stri
       given_(given),
       attendant_(attendant),
       is_verified_(std::max(sam_hdr_nref(&header), 0)) {
-  // Without this, htslib would fetch a reference that it can't find from a public server.
-  const char* const search_path = std::getenv("REF_PATH");
-  if (search_path == nullptr || *search_path == '\0') ::setenv("REF_PATH", ".", /*replace=*/1);
+  if (!has_search_path()) keep_from_servers(stream);
 
   if (!given.empty()) {
     if (::access(given.c_str(), R_OK) != 0) throw_file_error("open", "--reference " + given);

@@ -94,7 +94,7 @@ std::vector<std::string> search_patterns() {
     patterns.back() += list[at];
     if (list[at] == ':') ++at;
   }
-  patterns.emplace_back(".");
+  if (has_search_path()) patterns.emplace_back(".");
   return patterns;
 }
 
@@ -140,6 +140,11 @@ SequenceDigest IndexedFasta::digest_of(const std::string& name) const {
     digester.add({piece.get(), static_cast<std::size_t>(bytes)});
   }
   return digester.finish();
+}
+
+bool has_search_path() {
+  const char* const list = std::getenv("REF_PATH");
+  return list != nullptr && *list != '\0';
 }
 
 std::optional<std::string> find_file_by_md5(const std::string& md5) {

@@ -39,6 +39,8 @@ class IndexedFasta {
   std::unique_ptr<faidx_t, void (*)(faidx_t*)> index_;
 };
 
+/// Whether REF_PATH names any place.
+bool has_search_path();
 /// The first on this host, by REF_CACHE and then by REF_PATH.
 std::optional<std::string> find_file_by_md5(const std::string& md5);
 SequenceDigest digest_of_bare_sequence(const std::string& path);

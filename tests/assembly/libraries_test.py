@@ -75,21 +75,24 @@ class Slices(unittest.TestCase):
     def test_gzip_that_cannot_be_entered_is_one_slice(self):
         self.check(self.attempt({"a.gz": gzip.compress(fastq(self.many), 0)}, 1), self.many, 1)
 
-    def check_bam(self, processes=3, **variables):
+    def check_alignments(self, kind, least_slices, processes=3, **variables):
         if not shutil.which("samtools"):
             programs.skip_case(self, "needs samtools")
-        bam = subprocess.run(["samtools", "import", "-0", "-", "-O", "bam"], check=True,
-                             input=fastq(self.many), capture_output=True).stdout
-        result = self.attempt({"a.bam": bam}, 1, processes, **variables)
+        file = subprocess.run(["samtools", "import", "-0", "-", "-O", kind], check=True,
+                              input=fastq(self.many), capture_output=True).stdout
+        result = self.attempt({f"a.{kind}": file}, 1, processes, **variables)
         if "need a build with htslib" in result.stderr:
             programs.skip_case(self, "needs htslib")
-        self.check(result, self.many, 4)
+        self.check(result, self.many, least_slices)
 
     def test_bam_is_cut(self):
-        self.check_bam()
+        self.check_alignments("bam", 4)
+
+    def test_cram_leaves_the_programs_environment_as_it_was(self):
+        self.check_alignments("cram", 1, REF_PATH="", AFTER_OPEN='test -z "$REF_PATH"')
 
     def test_two_slices_of_bam_that_has_moved_can_be_read_at_once(self):
-        self.check_bam(1, AFTER_OPEN="mv a.bam b.bam", NESTED="1")
+        self.check_alignments("bam", 4, 1, AFTER_OPEN="mv a.bam b.bam", NESTED="1")
 
     def test_the_same_reads_twice_are_refused_unless_that_is_meant(self):
         few = self.many[:500]

@@ -48,6 +48,10 @@ class References(KmerTest):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.assert_same_lines(self.read("dump"), self.read("expected"))
 
+    def test_without_a_search_path_the_header_leads_to_the_reference(self):
+        self.variables = {"REF_PATH": "", "REF_CACHE": ""}
+        self.check("in.cram")
+
     def test_a_copy_as_cram_or_as_sorted_bam_is_refused(self):
         self.succeed(["samtools", "sort", "-n", "-o", "in.bam", "in.sam"], variables=self.variables)
         for pair in (("in.sam", "in.cram"), ("in.cram", "in.bam")):
