@@ -161,6 +161,8 @@ int relay_job_failure(relay_job* job, relay_failure* failure);
 
 /* Fails the job in every process, with this message. */
 int relay_job_abort(relay_job* job, const char* message);
+/* For a process that has been refused memory. Only this one is lost, if the others can go on. */
+int relay_job_abort_for_memory(relay_job* job, const char* message);
 
 /* Makes the handle stand for a new job of the survivors, with new ranks. Every survivor must call
  * it or leave. Conveyors stay with the old job, so make new ones. */

@@ -151,6 +151,13 @@ int relay_job_abort(relay_job* job, const char* message) {
   });
 }
 
+int relay_job_abort_for_memory(relay_job* job, const char* message) {
+  return guarded([&]() -> int {
+    job_of(job).abort_for_memory(required(message, "the message"));
+    return RELAY_OK;
+  });
+}
+
 int relay_job_regroup(relay_job* job, const relay_regroup_options* options) {
   return guarded([&]() -> int {
     job->job = job_of(job).regroup(translate(options));

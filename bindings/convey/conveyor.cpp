@@ -233,7 +233,11 @@ int Conveyor::fail(const char* call, int relay_result) {
     if (is_local) relay_job_abort(job_, message);
     give_up(call, message);
   }
-  if (is_local) abort_and_wait(message);
+  if (relay_result == RELAY_ERROR_MEMORY) {
+    report_lack_and_wait();
+  } else if (is_local) {
+    abort_and_wait(message);
+  }
   state_ = State::failed;
   close_windows();
   return epoch_failed;

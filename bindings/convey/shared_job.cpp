@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <array>
 #include <cstdio>
 #include <cstdlib>
 
@@ -43,6 +44,13 @@ relay_job* join() {
   return nullptr;
 }
 
+void await_failure() {
+  // A forked child can't abort the job, and would never hear of a failure.
+  if (::getpid() != joined_process) return;
+  relay_failure failure;
+  while (relay_job_failure(joined_job, &failure) == 0) ::usleep(1000);
+}
+
 }  // namespace
 
 relay_job* shared_job() {
@@ -51,10 +59,14 @@ relay_job* shared_job() {
 }
 
 void abort_and_wait(const char* message) {
-  // A forked child can't abort the job, and would never hear of a failure.
-  if (relay_job_abort(joined_job, message) != RELAY_OK || ::getpid() != joined_process) return;
-  relay_failure failure;
-  while (relay_job_failure(joined_job, &failure) == 0) ::usleep(1000);
+  if (relay_job_abort(joined_job, message) == RELAY_OK) await_failure();
+}
+
+void report_lack_and_wait() {
+  std::array<char, 64> message{};
+  static_cast<void>(std::snprintf(message.data(), message.size(), "rank %d is out of memory",
+                                  relay_job_rank(joined_job)));
+  if (relay_job_abort_for_memory(joined_job, message.data()) == RELAY_OK) await_failure();
 }
 
 void give_up(const char* call, const char* message) {

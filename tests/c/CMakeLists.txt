@@ -86,6 +86,8 @@ target_link_libraries(alone-test PRIVATE Relay::convey)
 add_c_test(without_a_launcher ${bin}/alone-test)
 
 add_c_script(convey.failure convey_failure_test.py)
+# A sanitizer can't run under a limit on memory, so this lacks that label.
+add_python_test(c.convey.memory convey_memory_test.py TIMEOUT 300 LABELS c PROCESSORS 2)
 add_c_script(convey.small_packets convey_small_packets_test.py)
 
 foreach(example c-histogram convey-gather)

@@ -4,6 +4,8 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include "convey.h"
 #include "harness.h"
@@ -133,6 +135,29 @@ static void meets_an_error_of_its_own(void) {
   puts("finished");
 }
 
+static int begin_without_room(relay_job* job, void* context) {
+  (void)context;
+  if (relay_job_generation(job) == 0 && is_victim()) {
+    char pages[64];
+    FILE* const sizes = fopen("/proc/self/statm", "r");
+    CHECK(fgets(pages, sizeof pages, sizes) != NULL);
+    fclose(sizes);
+    const struct rlimit limit = {atol(pages) * sysconf(_SC_PAGESIZE) + (2 << 20), RLIM_INFINITY};
+    setrlimit(RLIMIT_AS, &limit);
+  }
+  convey_t* const conveyor = convey_new_elastic(3 << 20, SIZE_MAX, 0, NULL, convey_opt_SURVIVE);
+  int status = convey_begin(conveyor, 8, 0);
+  while (status > 0) status = convey_advance(conveyor, true);
+  convey_free(conveyor);
+  return status < 0 ? RELAY_FAILED : RELAY_DONE;
+}
+
+static void is_refused_memory(void) {
+  if (relay_job_run_with_recovery(convey_job(), begin_without_room, NULL, NULL) == RELAY_DONE) {
+    puts("finished");
+  }
+}
+
 static void has_another_number_in_shmem(void) {
   if (is_victim()) pe_offset = 1;
   convey_t* const conveyor = convey_new(SIZE_MAX, 0, NULL, 0);
@@ -151,6 +176,7 @@ int main(int argc, char** argv) {
       SCENARIO(killed_and_the_others_regroup),
       SCENARIO(another_exits_instead_of_regrouping),
       SCENARIO(meets_an_error_of_its_own),
+      SCENARIO(is_refused_memory),
       SCENARIO(has_another_number_in_shmem),
   };
   run_scenario(argc, argv, scenarios, COUNT_OF(scenarios));
