@@ -10,3 +10,6 @@ That needs no message. If the host's leaving would part the rest, every path acr
 **Tests.** `test_the_only_third_is_not_drained`, which failed before, and `test_either_of_two_thirds_is`.
 
 **Left.** A SIGTERM and `leave()` can't be refused. A path that died within the last few seconds has no route yet. Two bridges that are drained together each know only their own routes.
+
+**Mended since.** [A bridge that must go takes along the hosts that it would strand](../2444-one-judge-of-bridges.md), and every removal is judged by all the dead paths.
+The case became `test_sigterm_at_the_only_third_costs_no_commit` in `launcher.test_dead_paths`.

@@ -5,8 +5,7 @@
 namespace relay {
 namespace {
 
-DeadLinks dead_paths(const Findings& known) {
-  DeadLinks dead = known.carried;
+DeadLinks with_the_reported(DeadLinks dead, const Findings& known) {
   for (int agent = 0; agent < known.electorate.size(); ++agent)
     add_links(dead, agent, known.report_of(agent).detoured);
   return dead;
@@ -35,7 +34,8 @@ DeadLinks paths_left_open(const DeadLinks& dead, const AgentSet& ends, const Age
 
 std::optional<std::string> objection_to_parting(const AgentSet& leavers, const AgentSet& staying,
                                                 const Findings& known, const AgentSet& doubtful) {
-  const DeadLinks open = paths_left_open(dead_paths(known), staying, leavers, staying - doubtful);
+  const DeadLinks open = paths_left_open(with_the_reported(known.carried, known), staying, leavers,
+                                         staying - doubtful);
   if (open.empty()) return std::nullopt;
   const auto name = [&](int agent) {
     const RankSet ranks = known.roster.shown_ranks(known.electorate.ranks_of(agent));
@@ -50,7 +50,7 @@ std::optional<std::string> objection_to_parting(const AgentSet& leavers, const A
 
 AgentSet hosts_to_take_along(const AgentSet& leavers, const AgentSet& staying,
                              const Findings& known) {
-  const DeadLinks dead = dead_paths(known);
+  const DeadLinks dead = with_the_reported({}, known);
   // Those that are taken along may be bridges too.
   for (AgentSet rest = staying;;) {
     const AgentSet taken = staying - rest;

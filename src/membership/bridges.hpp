@@ -15,7 +15,8 @@ std::optional<std::string> objection_to_parting(const AgentSet& leavers, const A
                                                 const Findings& known,
                                                 const AgentSet& doubtful = {});
 
-/// As few as it can find of those that are `staying`, without which there is no such path.
+/// As few as it can find of those that are `staying`, without which there is no such path. All must
+/// have reported, since this goes only by the ends' own word.
 AgentSet hosts_to_take_along(const AgentSet& leavers, const AgentSet& staying,
                              const Findings& known);
 

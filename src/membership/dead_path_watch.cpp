@@ -10,6 +10,7 @@ namespace {
 constexpr Duration life_of_an_idle_route = 3s;
 /// Links end with their generation, and those of the next have found their thirds by then.
 constexpr Duration time_to_connect = 10s;
+constexpr Duration time_to_call_again = 1s;
 constexpr Duration time_between_readings = 100ms;
 
 }  // namespace
@@ -37,7 +38,7 @@ void DeadPathWatch::read_gauge(Time now) {
   next_reading_ = now + time_between_readings;
   const Electorate& electorate = context_.electorate();
   const Time in_use_at = now < failed_until_ + time_to_connect ? failed_from_ : now;
-  detour::Paths paths = gauge_ ? gauge_(in_use_at - life_of_an_idle_route) : detour::Paths{};
+  detour::Paths paths = gauge_ ? gauge_(in_use_at - time_to_call_again) : detour::Paths{};
   tell_ends(paths, now);
 
   paths.merge(context_.mesh.paths_served(now - life_of_an_idle_route));

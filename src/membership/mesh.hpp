@@ -64,7 +64,6 @@ class Mesh {
   /// Messages to it go through a third.
   bool is_detoured(AgentId peer) const { return third_to(peer).has_value(); }
   std::optional<AgentId> third_to(AgentId peer) const { return detours_.third_to(peer); }
-  /// Those that have had a route since their direct paths last worked for a while.
   std::vector<AgentId> peers_that_need_thirds() const { return detours_.peers_that_need_thirds(); }
   /// Members that were asked to be thirds are mute, and nothing could be decided without them.
   bool needs_paused_thirds(Time now) const { return detours_.needs_paused_thirds(now); }

@@ -141,9 +141,11 @@ void Agent::step() {
 
 void Agent::note_being_taken_along() {
   stage_.trace("agent {} is taken along", body_.id);
-  if (std::ranges::all_of(stage_.scenario.faults,
-                          [](const Fault& fault) { return fault.side_of_host.empty(); }))
-    stage_.report("Accuracy", "agent {} is taken along, though no path has failed", body_.id);
+  const auto has_lately_cut_it = [&](const Cut& cut) {
+    return cut.side_of_host[body_.host] != 0 && cut.end > stage_.now() - timeout;
+  };
+  if (std::ranges::none_of(stage_.paths.cuts(), has_lately_cut_it))
+    stage_.report("Accuracy", "agent {} is taken along, though its paths work", body_.id);
 }
 
 void Agent::follow_roster() {

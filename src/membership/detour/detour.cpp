@@ -80,8 +80,9 @@ bool Detour::review(const PeerStatus& direct, DirectPaths& paths, Search& search
     lost_at_ = now;
     if (is_wanted_) search.hurry();
   }
-  if (is_troubled(direct)) troubled_at_ = now;
-  if (!is_troubled(direct)) lost_at_ = now;
+  const bool was_in_trouble = std::exchange(is_in_trouble_, is_troubled(direct));
+  has_relapsed_ |= is_in_trouble_ && !was_in_trouble && answered_at_;
+  (is_in_trouble_ ? troubled_at_ : lost_at_) = now;
 
   const Time due = !route_ && direct.is_unreachable()
                        ? timeout_ends_at(paths.context.timing.timeout, search, now)

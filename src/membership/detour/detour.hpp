@@ -28,6 +28,8 @@ class Detour {
   }
   /// The last answer that came by a route.
   std::optional<Time> answered_at() const { return answered_at_; }
+  /// It has had a route, and its direct path is in trouble, or has seemed to heal once before.
+  bool needs_a_third() const { return answered_at_ && (is_in_trouble_ || has_relapsed_); }
   void send(const wire::Bytes& message, Time now);
 
   /// Takes a third's word. Returns whether that third could carry a new route.
@@ -66,6 +68,8 @@ class Detour {
   Time lost_at_;
   /// Those whose thirds have lost the peer.
   int lost_routes_ = 0;
+  bool is_in_trouble_ = true;
+  bool has_relapsed_ = false;
   bool is_wanted_ = false;
   bool has_had_parcel_ = false;
   std::optional<Time> answered_at_;

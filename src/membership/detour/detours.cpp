@@ -25,7 +25,7 @@ std::optional<AgentId> Detours::third_to(AgentId peer) const {
 std::vector<AgentId> Detours::peers_that_need_thirds() const {
   std::vector<AgentId> peers;
   for (const auto& [id, detour] : detours_) {
-    if (detour.answered_at()) peers.push_back(id);
+    if (detour.needs_a_third()) peers.push_back(id);
   }
   return peers;
 }

@@ -37,6 +37,7 @@ class AmongMany : public testing::Test {
     run_for(1s);
   }
 
+  void send_to(AgentId peer) { mesh_->send(peer, own_message(Pong{}), now); }
   void cut_from(AgentId first) { first_cut_ = first; }
 
   void run_for(Duration span, Duration time_between_steps = 10ms) {
@@ -139,6 +140,26 @@ TEST_F(AmongMany, CallsBackOffInASplitAndEachPeerHasItsLastTries) {
   EXPECT_FALSE(is_named(128));
   run_for(500ms);
   EXPECT_TRUE(is_named(128));
+}
+
+TEST_F(AmongMany, AWriteThatIsAsSlowAsTheLastBringsNoCallAndNoSearch) {
+  connect(4);
+  const auto hold_a_write_for = [&](Duration span) {
+    send_to(4);
+    cut_from(4);
+    run_for(span);
+    cut_from(5);
+    run_for(1s);
+  };
+  hold_a_write_for(2500ms);
+  questions = 0;
+  const std::size_t calls = network.calls_to(4).size();
+  hold_a_write_for(5s);
+  EXPECT_EQ(questions, 0);
+  EXPECT_EQ(network.calls_to(4).size(), calls);
+  hold_a_write_for(9s);
+  EXPECT_GT(questions, 0);
+  EXPECT_GT(network.calls_to(4).size(), calls);
 }
 
 Sighting reached(AgentId peer) {
