@@ -60,6 +60,11 @@ void RecoveryTracker::count_checkpoints(int change) {
   }
 }
 
+std::size_t RecoveryTracker::count_jobs() {
+  const std::scoped_lock lock{registry().mutex};
+  return registry().trackers.size();
+}
+
 void RecoveryTracker::enter(std::shared_ptr<Generation> generation) {
   if (generation->roster.generation == 0) custody_.is_new = false;
   flags_.tries_its_heirs = false;

@@ -26,6 +26,9 @@ class RecoveryTracker {
   /// A Checkpoints has been made (1) or destroyed (-1), in any thread. It belongs to no job yet.
   static void count_checkpoints(int change);
 
+  /// In how many this process is.
+  static std::size_t count_jobs();
+
   RecoveryFlags& flags() { return flags_; }
   void enter(std::shared_ptr<Generation> generation);
   /// Nothing outside run_with_recovery(). Returns what it was before.

@@ -129,6 +129,8 @@ HeldCommit& Keeper::Committer::save_anew(HeldCommit started) {
 }
 
 void Keeper::Committer::complete(HeldCommit started) {
+  disk_.claim_if_writable_again();
+  started.writer = disk_.claim();
   HeldCommit& commit = save(std::move(started));
   disk_.write(commit);
   confirm(commit);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "job/custody.hpp"
 #include "os/file.hpp"
@@ -16,7 +17,7 @@ using detail::encode;
 struct Keeper::DiskWriter::TakeOver {
   /// It has the best proof. Rank 0 may be a newcomer, which sees only a copy of the directory.
   Rank claimer = 0;
-  /// As in its Inventory. If that is set, there is no claim.
+  /// As in its Inventory. If that is set, the claim is not made yet.
   std::uint64_t read_only_serial = 0;
   Claim claim = no_claim;
   std::vector<Claim> predecessors = {};
@@ -92,17 +93,32 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   const bool is_lead = job_.rank() == 0;
   const auto order =
       decode<TakeOver>(exchange_.broadcast(encode(is_lead ? plan_take_over(by_rank) : TakeOver{})));
-  claim_ = order.claim;
+  claim_ = no_claim;
   files_ = {};
+  put_off_.clear();
   job_.custody().directories.insert(store_.whole_directory);
   // A job that can only read can undo nothing.
-  if (claim_ == no_claim) {
+  if (order.read_only_serial != 0) {
     if (store_.is_new && directory_->highest_serial() != order.read_only_serial)
       report_other_directory(order.claimer);
     store_.directory_proof = DirectoryProof::proven;
+    if (!order.holds_nothing && !order.predecessors.empty()) put_off_ = encode(order);
     return;
   }
   if (!take_over(order)) return claim_directory(by_rank);
+  settle_claim(order);
+}
+
+/// Only the job's own claims will do as predecessors, so no other has committed meanwhile.
+void Keeper::DiskWriter::claim_if_writable_again() {
+  if (put_off_.empty()) return;
+  const auto order = decode<TakeOver>(std::exchange(put_off_, {}));
+  std::uint64_t is_writable = job_.rank() == order.claimer && !directory_->is_read_only() ? 1 : 0;
+  exchange_.add_up_words(std::as_writable_bytes(std::span{&is_writable, 1}));
+  if (is_writable != 0 && take_over(order)) settle_claim(order);
+}
+
+void Keeper::DiskWriter::settle_claim(const TakeOver& order) {
   if (!directory_->has_claim(claim_)) report_other_directory(order.claimer);
   if (store_.is_new && os::is_read_only(directory_->path())) {
     throw Error(concat(directory_->path().string(),
@@ -113,7 +129,7 @@ void Keeper::DiskWriter::claim_directory(std::span<const Inventory> by_rank) {
   std::string& first = job_.custody().first_launch_directory;
   if (store_.has_launch_directory && first.empty()) first = directory_->path().string();
   exchange_.barrier();
-  if (is_lead) directory_->discard_unfinished(claim_);
+  if (job_.rank() == 0) directory_->discard_unfinished(claim_);
 }
 
 void Keeper::DiskWriter::discard_stale_first_state(const StoreSummary& held) const {
@@ -149,7 +165,7 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
     return std::tuple{held.directory_proof, may_decide, -held.first_generation};
   });
   TakeOver order{static_cast<Rank>(claimer - by_rank.begin()), claimer->read_only_serial};
-  if (order.read_only_serial == 0) order.claim = draw_claim(job_.run_key());
+  order.claim = draw_claim(job_.run_key());
 
   directory_->require_own();
   std::set<Claim> claims;
@@ -185,6 +201,7 @@ bool Keeper::DiskWriter::take_over(TakeOver order) {
     if (has_heard(current) || !is_of_run(current, job_.run_key()))
       order.predecessors.push_back(current);
   }
+  claim_ = order.claim;
   store_.claims.push_back(claim_);
   job_.claims_heard().push_back(claim_);
   // Now any survivor will know the claim for its own job's. And whoever has looked was still in the

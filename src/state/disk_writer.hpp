@@ -24,6 +24,8 @@ class Keeper::DiskWriter {
   void require_proof(std::span<const Inventory> by_rank) const;
   /// Only rank 0 has the inventories.
   void claim_directory(std::span<const Inventory> by_rank);
+  /// All call it before a commit. The restore may have found the directory read-only.
+  void claim_if_writable_again();
   /// Leaves a first state in the directory only if this Store has written it.
   void discard_stale_first_state(const StoreSummary& held) const;
   /// Throws MisuseError if the commit is another job's, and this one was not told to go on from it.
@@ -42,6 +44,7 @@ class Keeper::DiskWriter {
   TakeOver plan_take_over(std::span<const Inventory> by_rank) const;
   /// Returns false, in all processes, if the directory must be looked at again.
   bool take_over(TakeOver order);
+  void settle_claim(const TakeOver& order);
   void require_no_successor() const;
   bool has_heard(Claim claim) const;
   [[noreturn]] void report_other_directory(Rank claimer) const;
@@ -54,6 +57,8 @@ class Keeper::DiskWriter {
   const Contents& contents_;
   std::optional<Directory> directory_;
   Claim claim_ = no_claim;
+  /// The TakeOver that a read-only directory has kept from being made, if any.
+  Bytes put_off_;
   /// Of the last commit that was published under that claim.
   OwnFiles files_;
 };

@@ -87,7 +87,11 @@ void Keeper::keep_new_containers() {
 
 void Keeper::commit() {
   contents_->require_unchanged();
-  if (committer_->last()->manifest.half_done.lacks_start())
+  const Manifest& last = committer_->last()->manifest;
+  // A plain phase may take the place of the slices, but an empty one would only drop them.
+  if (last.half_done.lacks_start() ||
+      (!last.half_done.empty() && !has_any_container_changed(/*looks_for_writes=*/true) &&
+       contents_->digest_of_values() == checksum_of(last.values)))
     throw MisuseError(SliceLog::must_resume_alike);
   forecast_.end_phase();
   commit_phase();
@@ -106,7 +110,10 @@ void Keeper::undo_what_was_repeated(std::uint64_t end, bool is_first_call) {
   contents_->values().save(values);
   if (values != last.values) contents_->values().load(detail::Reader{last.values});
   // A program may skip many calls, and to find a write takes a pass over each container.
-  const bool looks_for_writes = is_first_call || end >= phases();
+  if (has_any_container_changed(/*looks_for_writes=*/is_first_call || end >= phases())) restore();
+}
+
+bool Keeper::has_any_container_changed(bool looks_for_writes) {
   std::uint64_t changed = 0;
   job_.show_life_during([&] {
     changed = std::ranges::count_if(contents_->containers(), [&](std::size_t container) {
@@ -115,7 +122,7 @@ void Keeper::undo_what_was_repeated(std::uint64_t end, bool is_first_call) {
     });
   });
   exchange_.add_up_words(std::as_writable_bytes(std::span{&changed, 1}));
-  if (changed > 0) restore();
+  return changed > 0;
 }
 
 void Keeper::run_feed(const detail::Feed& feed) {

@@ -53,6 +53,8 @@ class Keeper {
   /// If the containers have half of a phase, it is misuse to use them outside run_resumable().
   void close_half_of_phase();
   void open_parts();
+  /// An epoch: since the last commit or restore, in any process.
+  bool has_any_container_changed(bool looks_for_writes);
   void commit_phase();
   void follow_commit();
 

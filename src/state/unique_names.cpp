@@ -1,8 +1,10 @@
 #include "state/unique_names.hpp"
 
+#include <map>
 #include <string>
 #include <system_error>
 
+#include "job/recovery_tracker.hpp"
 #include "os/text.hpp"
 
 namespace relay::state {
@@ -37,7 +39,10 @@ void require_distinct(const std::string& name, const std::string& other) {
 void take_name(Custody& custody, const Store& store) {
   if (custody.names.contains(store.number)) return;
   // Those that the job has yet to come to count too, so that it is refused before any work.
-  for (const auto& names : {custody.names, names_of_unused_checkpoints()}) {
+  std::map<std::int64_t, std::string> unused = names_of_unused_checkpoints();
+  // They may be for another job.
+  if (RecoveryTracker::count_jobs() > 1) unused.clear();
+  for (const auto& names : {custody.names, unused}) {
     for (const auto& [number, other] : names) {
       if (number != store.number) require_distinct(store.options.name, other);
     }

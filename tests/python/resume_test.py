@@ -190,7 +190,8 @@ class Resuming(unittest.TestCase):
     def test_a_phase_may_feed_several_containers_of_any_kind(self):
         results = run(feed_three_containers, processes=3, nodes=3).results.values()
         made, counts, wide, elements = (sorted(sum(parts, [])) for parts in zip(*results))
-        self.assertEqual((made, counts), ([9, 10, 11], [6]))
+        # Slice 2 is the witness.
+        self.assertEqual((made, counts), ([2, 9, 10, 11], [6]))
         self.assertEqual([tuple(entry) for entry in wide], [([7, 1], 12), ([7, 2], 120)])
         self.assertEqual(elements, sorted([*range(12), *range(-11, 1)]))
 

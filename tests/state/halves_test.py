@@ -92,7 +92,8 @@ class NeverResumed(HalfTest):
     def test_a_new_job_gets_the_whole_phases(self):
         flags = ["--checkpoint-dir", temporary_folder(self) / "saved"]
         self.tell("rounds", flags=flags, LOSSES=1, DOOMED=1)
-        for end, expected in [("one", SLICES), ("gather", 1), ("plain", 2 * SLICES)]:
+        for end, expected in [("one", SLICES), ("gather", 1), ("plain", 2 * SLICES),
+                              ("plain-commit", 2 * SLICES)]:
             self.assert_gives(f"rounds {end}", expected, flags=[*flags, "--resume"])
 
     def test_half_a_phase_without_its_start_is_closed_until_the_call(self):

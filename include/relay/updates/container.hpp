@@ -127,11 +127,11 @@ class Container {
 
   /// This process's part. It changes only inside this process's own calls during a phase.
   Part& local() {
-    kept_.require_open();
+    kept_.lend<Value>();
     return part_;
   }
   const Part& local() const {
-    kept_.require_open();
+    kept_.lend<Value>();
     return part_;
   }
 

@@ -2,7 +2,7 @@
 // Rank 0 prints the result, and how many slices of that phase the last attempt has made.
 //
 // The last rank dies after a third of the slices, and in the next generation after two thirds, as
-// far as LOSSES says. With DOOMED, all die with it.
+// far as LOSSES says. With DOOMED, the survivors then die too. With TWO_JOBS, each tells the story.
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -104,7 +104,8 @@ class Attempt {
   void witnessed() {
     relay::Array<Word> array{updates_, 50 * slices};
     Map counts{updates_};
-    relay::HashMap<Word, Word, relay::Combining<relay::Add>> combined{updates_};
+    relay::HashMap<Word, Word, relay::Combining<relay::Add>> combined{updates_,
+                                                                      {.name = "combined"}};
     relay::Mailbox<Word> mail{updates_, [&](Word key, relay::Rank) { counts.add(key, 1); }};
     relay::State state{checkpoints_, updates_};
     const Word shift = variant_.ends_with("by-size") ? job_.size() * 500 : 0;
@@ -244,10 +245,10 @@ class Attempt {
       require(updates_.finish());
       return report(gather.take_answers().front());
     }
-    if (variant_ == "plain") {
-      state.reset();
+    if (variant_.starts_with("plain")) {
+      if (variant_ == "plain") state.reset();
       for (Word slice = job_.rank(); slice < slices; slice += job_.size()) make(0, slice);
-      require(updates_.finish());
+      require(state ? state->commit() : updates_.finish());
     } else {
       const relay::Until end{variant_ == "one" ? 1U : 2U};
       require(state->run_resumable(end, slices, call_closure, make));
@@ -255,14 +256,16 @@ class Attempt {
     report(total(counts.local()));
   }
 
-  /// Its second commit changes nothing, and waits for the file that the variant names.
+  /// Its second commit changes nothing, and waits for the file VARIANT followed by the generation.
   void constant() {
     relay::Array<Word> table{updates_, 100 * keys};
     relay::State state{checkpoints_, updates_};
     require(state.run(2, [&](Word phase) {
       if (phase == 0) return table.local().fill([](Word index) { return index; });
       if (job_.rank() == 0) fmt::print("waiting\n");
-      while (!std::filesystem::exists(variant_)) ::usleep(10'000);
+      while (!std::filesystem::exists(variant_ + std::to_string(job_.generation())))
+        ::usleep(10'000);
+      pass(slices);
     }));
     report(total(table.local()));
   }
@@ -284,7 +287,7 @@ class Attempt {
   void pass(Word slice) {
     ++made_;
     const auto generation = static_cast<Word>(job_.generation());
-    const bool is_victim = job_.rank() + 1 == job_.size() || number_in("DOOMED") != 0;
+    const bool is_victim = job_.rank() + 1 == job_.size();
     if (is_victim && generation < number_in("LOSSES") && slice >= (generation + 1) * slices / 3)
       static_cast<void>(std::raise(SIGKILL));
   }
@@ -321,7 +324,8 @@ class Attempt {
   Word made_ = 0;
 };
 
-int run(const std::string& story, const std::string& variant) {
+int run(relay::Job& job, relay::Checkpoints& checkpoints, const std::string& story,
+        const std::string& variant) {
   const std::map<std::string, void (Attempt::*)()> stories{
       {"read", &Attempt::read},
       {"salt", &Attempt::salt},
@@ -336,9 +340,9 @@ int run(const std::string& story, const std::string& variant) {
       {"witnessed", &Attempt::witnessed},
       {"constant", &Attempt::constant},
       {"repeated", &Attempt::repeated}};
-  relay::Job job = relay::Job::join();
-  relay::Checkpoints checkpoints;
   const auto failure = job.run_with_recovery([&](relay::Job& survivors) {
+    if (survivors.generation() > 0 && number_in("DOOMED") != 0)
+      static_cast<void>(std::raise(SIGKILL));
     try {
       (Attempt{survivors, checkpoints, variant}.*stories.at(story))();
       return Status::done;
@@ -355,7 +359,13 @@ int run(const std::string& story, const std::string& variant) {
 int main(int argc, char** argv) {
   static_cast<void>(std::setvbuf(stdout, nullptr, _IOLBF, 0));
   try {
-    return run(argv[1], argc > 2 ? argv[2] : "");
+    const std::string variant = argc > 2 ? argv[2] : "";
+    relay::Job job = relay::Job::join({.may_run_alone = true});
+    relay::Checkpoints checkpoints;
+    if (number_in("TWO_JOBS") == 0) return run(job, checkpoints, argv[1], variant);
+    relay::Job second = relay::Job::join({.may_run_alone = true});
+    relay::Checkpoints of_second;
+    return run(job, checkpoints, argv[1], variant) + run(second, of_second, argv[1], variant);
   } catch (const std::exception& error) {
     std::printf("threw: %s\n", error.what());
     return 2;

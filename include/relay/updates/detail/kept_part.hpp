@@ -4,6 +4,7 @@
 // container, so any process of a job of any size can deal them out to their owners.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -46,6 +47,13 @@ struct KeptPart {
     }
   }
 
+  /// The program gets a reference to the part.
+  template <typename Value>
+  void lend() const {
+    require_open();
+    if constexpr (is_opaque<Value>) was_lent->store(true, std::memory_order_relaxed);
+  }
+
   /// About what the sections of all its shards expand to. It is 0 only if it has no entry.
   std::function<std::uint64_t()> plain_bytes;
   /// Appends one of that many about equal shards, with the same bytes as long as the part is not
@@ -71,9 +79,11 @@ struct KeptPart {
   std::function<std::uint64_t()> slot_order = [] { return 0; };
   /// How many this process has.
   std::function<std::uint64_t()> entries = [] { return 0; };
-  /// The sum of a hash of each of those, with its key. Values that own memory which it can't look
-  /// into count as changed since the last call.
+  /// The sum of a hash of each of those, with its key. Opaque values count as changed since the
+  /// last call, once they have been lent.
   std::function<std::uint64_t()> digest;
+  /// Only for those.
+  std::shared_ptr<std::atomic<bool>> was_lent;
   /// No padding goes into that, so every copy of the values has the same.
   bool is_digest_exact = false;
   /// Whatever else happens to its entries leaves their meaning as it is.
@@ -141,9 +151,9 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.is_as_made = [&part] { return is_as_made(part); };
   using Value = typename Part::Value;
   kept.is_digest_exact = std::is_empty_v<Value> || has_exact_digest<Value>();
-  kept.digest = [&part, calls = std::uint64_t{0}]() mutable {
-    if (!std::is_trivially_copyable_v<typename Innermost<Value>::type> && part.size() > 0)
-      return hash_key(++calls);
+  if constexpr (is_opaque<Value>) kept.was_lent = std::make_shared<std::atomic<bool>>();
+  kept.digest = [&part, was_lent = kept.was_lent, calls = std::uint64_t{0}]() mutable {
+    if (was_lent) return *was_lent ? hash_key(++calls) : 0;
     std::uint64_t sum = 0;
     for_each_saved(part, [&](const auto& key, const auto&... value) {
       std::uint64_t digest = hash_key(key);

@@ -22,6 +22,10 @@ struct Innermost : std::type_identity<Value> {};
 template <Sequence Value>
 struct Innermost<Value> : Innermost<typename Value::value_type> {};
 
+/// It may own memory into which no digest can look.
+template <typename Value>
+inline constexpr bool is_opaque = !std::is_trivially_copyable_v<typename Innermost<Value>::type>;
+
 /// Whether digest_saved() sees no padding, so that every copy of a value has the same digest.
 template <typename Value>
 constexpr bool has_exact_digest();
