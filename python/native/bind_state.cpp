@@ -160,11 +160,17 @@ class StateHandle {
 
   void stop_making() { session_.set_making_slices(false); }
 
-  /// Call it after the restore.
-  void begin_loop(std::uint64_t end, bool is_resumable) {
-    session_.wait_for([phases = phases_, keeping = keeping_, end, is_resumable] {
+  /// Call it after the restore. It takes and returns the values as run() does, but may leave a
+  /// phase open.
+  std::string begin_loop(const std::string& values, const std::string& digest, std::uint64_t end,
+                         bool is_resumable) {
+    return session_.wait_for([=, phases = phases_, keeping = keeping_] {
+      keeping->feed.reset();
+      keeping->values = values;
+      keeping->digest = digest;
       if (state::StateAccess::begin_loop(keeping->state, end, is_resumable) == Status::failed)
         throw JobFailed{phases->updates.job().failure().value()};
+      return keeping->values;
     });
   }
 

@@ -220,7 +220,10 @@ class State:
         self._restore_if_need_be()
         # A float is as good an end as in any comparison.
         whole_end = math.ceil(min(max(end, 0), 2**64 - 1))
-        self._native.begin_loop(whole_end, is_resumable)
+        given, digest = self._encoded_values()
+        kept = self._native.begin_loop(given, digest, whole_end, is_resumable)
+        if kept != given:
+            self.values = _refill(self.values, _decode(kept))
         while (current := self.phase) < end:
             # It also tells the job that phases are left. A resumable round leaves it at once.
             self._native.begin_body()

@@ -23,13 +23,13 @@ void Keeper::Committer::go_on_with(const RestorePlan::Choice& choice, const Firs
   first_ = first;
   next_serial_ = choice.next_serial;
   has_gone_back_ |= choice.goes_back;
-  is_amid_call_ = choice.manifest.is_amid_call;
+  call_ = choice.manifest.call;
 }
 
-void Keeper::Committer::commit_phase() {
+void Keeper::Committer::commit_phase(const Call& call) {
+  call_ = call;
   job_.show_life_during([this] {
     contents_.align_values(exchange_);
-    is_amid_call_ = phases_ + 1 < end_of_call_;
     complete(start(phases_ + 1, {}));
   });
   job_.note_commit();
@@ -90,12 +90,13 @@ std::map<std::size_t, Handling> Keeper::Committer::plan_to_keep_start() {
   std::map<std::size_t, Handling> handlings;
   for (std::size_t container = 0; container < parts.size(); ++container) {
     handlings[container] = {.keeps_start = true,
-                            .saves_part = parts[container] != &LaterContainers::stand_in()};
+                            .saves_part = parts[container] != &LaterContainers::stand_in(),
+                            .is_new_in_phase = contents_.later().is_new_in_phase(container)};
   }
   std::vector<std::size_t> foreign;
   std::vector<std::uint64_t> changed;
   for (const auto& [container, digest] : digests_) {
-    if (!handlings[container].saves_part || contents_.later().is_new_in_phase(container)) continue;
+    if (!handlings[container].saves_part || handlings[container].is_new_in_phase) continue;
     foreign.push_back(container);
     changed.push_back(parts[container]->digest() != digest ? 1 : 0);
   }
@@ -151,7 +152,7 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, HalfDone half_done) {
                      encode_owners(*contents_.updates().partition_map())},
                     job_.rank()};
   commit.manifest.first_digest = first_.digest;
-  commit.manifest.is_amid_call = is_amid_call_;
+  commit.manifest.call = call_;
   commit.manifest.was_filled = first_.is_filled;
   commit.manifest.operations = contents_.types().operations();
   commit.manifest.value_names = contents_.types().value_names();

@@ -1,7 +1,6 @@
 // The steps of a commit, and what a process knows of its last one.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -22,10 +21,8 @@ class Keeper::Committer {
 
   /// Takes what a restore has chosen.
   void go_on_with(const RestorePlan::Choice& choice, const FirstContents& first);
-  /// The phases below `end` are those of a call of run_resumable(), or earlier ones.
-  void note_call(std::uint64_t end) { end_of_call_ = std::max(end_of_call_, end); }
 
-  void commit_phase();
+  void commit_phase(const Call& call);
   /// A commit in the middle of a resumable phase. The values stay as the last commit has them,
   /// since a program that resumes does again what it did to them before the call.
   void commit_slices(HalfDone half_done);
@@ -84,9 +81,8 @@ class Keeper::Committer {
   std::map<std::size_t, std::uint64_t> digests_;
   std::uint64_t phases_ = 0;
   std::uint64_t next_serial_ = 0;
-  std::uint64_t end_of_call_ = 0;
   /// As in the Manifest.
-  bool is_amid_call_ = false;
+  Call call_;
   FirstContents first_;
   bool has_gone_back_ = false;
 };

@@ -33,7 +33,9 @@ class Keeper::Contents {
   /// Replaces the start of the phase with what the restored commit has of its slices.
   void take_in_slices(Exchange& exchange);
 
-  /// Later containers may have been destroyed.
+  /// Notes the later containers that have been destroyed, and returns the parts that are not kept.
+  LaterContainers::PartsByNumber find_new_parts();
+  /// Throws MisuseError if there are any.
   void require_unchanged();
   void require_types_of(const WrittenCommit& written) const;
   void require_same_order(std::span<const std::uint64_t> saved_names) const;
@@ -60,8 +62,6 @@ class Keeper::Contents {
   std::span<const Rank> makers() const { return makers_; }
 
  private:
-  /// Returns the parts that are not kept yet.
-  LaterContainers::PartsByNumber find_new_parts();
   void list_later_parts();
 
   Store& store_;

@@ -19,6 +19,14 @@ void enter_into(Custody& custody, const std::shared_ptr<Store>& store) {
   custody.stores.push_back(store);
 }
 
+/// Whether the commit has a phase of that call. A plain loop may also have none, to tell the job
+/// that the program's own commits were the last.
+bool has_begun(const Call& call, const Manifest& commit) {
+  if (call.end < commit.phases || call.end == commit.call.end) return true;
+  const bool is_amid_call = commit.call.is_resumable && commit.call.end > commit.phases;
+  return call.is_resumable && (call.end == commit.phases || is_amid_call);
+}
+
 }  // namespace
 
 Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::KeptValues values)
@@ -85,44 +93,55 @@ void Keeper::keep_new_containers() {
   close_half_of_phase();
 }
 
-void Keeper::commit() {
+void Keeper::commit(bool ends_a_body) {
   contents_->require_unchanged();
   const Manifest& last = committer_->last()->manifest;
   // A plain phase may take the place of the slices, but an empty one would only drop them.
   if (last.half_done.lacks_start() ||
-      (!last.half_done.empty() && !has_any_container_changed(/*looks_for_writes=*/true) &&
-       contents_->digest_of_values() == checksum_of(last.values)))
+      (!last.half_done.empty() && !find_changes(/*looks_for_writes=*/true).any()))
     throw MisuseError(SliceLog::must_resume_alike);
   forecast_.end_phase();
-  commit_phase();
+  commit_phase(ends_a_body ? call_ : Call{});
   follow_commit();
 }
 
-void Keeper::note_call(std::uint64_t end) {
-  committer_->note_call(end);
+/// Python makes a call for each phase of a resumable loop, which then still counts as one.
+void Keeper::note_call(const Call& call) {
+  if (!call_.is_resumable || call.end > call_.end) call_ = call;
 }
 
-void Keeper::undo_what_was_repeated(std::uint64_t end, bool is_first_call) {
+void Keeper::undo_what_was_repeated(const Call& call, bool is_first_call) {
   const Manifest& last = committer_->last()->manifest;
-  if (end > phases() && !last.is_amid_call) return;
-  contents_->require_unchanged();
-  Bytes values;
-  contents_->values().save(values);
-  if (values != last.values) contents_->values().load(detail::Reader{last.values});
+  if (!call.is_resumable && is_first_call) {
+    has_adapted_state_ = call.end < phases() && find_changes(/*looks_for_writes=*/true).any();
+    return;
+  }
+  if (!has_begun(call, last) || (has_adapted_state_ && !call.is_resumable)) return;
+  if (call.is_resumable) contents_->require_unchanged();
   // A program may skip many calls, and to find a write takes a pass over each container.
-  if (has_any_container_changed(/*looks_for_writes=*/is_first_call || end >= phases())) restore();
+  const Changes changes = find_changes(/*looks_for_writes=*/is_first_call || call.end >= phases());
+  if (!changes.any()) return;
+  if (job_.rank() == 0) {
+    os::log(os::LogLevel::info, "undoes what was done again before the call that ends with phase ",
+            call.end - 1, ", since the commit has that");
+  }
+  changes.of_containers > 0 ? restore() : contents_->values().load(detail::Reader{last.values});
 }
 
-bool Keeper::has_any_container_changed(bool looks_for_writes) {
-  std::uint64_t changed = 0;
+Keeper::Changes Keeper::find_changes(bool looks_for_writes) {
+  const auto has_changed = [&](std::size_t container) {
+    return looks_for_writes ? !committer_->is_as_committed(container)
+                            : committer_->has_sent_updates(container);
+  };
+  Changes changes;
   job_.show_life_during([&] {
-    changed = std::ranges::count_if(contents_->containers(), [&](std::size_t container) {
-      return looks_for_writes ? !committer_->is_as_committed(container)
-                              : committer_->has_sent_updates(container);
-    });
+    contents_->find_new_parts();
+    changes.of_containers = std::ranges::any_of(contents_->containers(), has_changed) ? 1 : 0;
+    changes.of_values =
+        contents_->digest_of_values() != checksum_of(committer_->last()->manifest.values) ? 1 : 0;
   });
-  exchange_.add_up_words(std::as_writable_bytes(std::span{&changed, 1}));
-  return changed > 0;
+  exchange_.add_up_words(std::as_writable_bytes(std::span{&changes, 1}));
+  return changes;
 }
 
 void Keeper::run_feed(const detail::Feed& feed) {
@@ -134,7 +153,7 @@ void Keeper::run_feed(const detail::Feed& feed) {
       SliceLog slices{*store_, exchange_, *contents_, *committer_, feed, verdict};
       Resumer resumer{job_,        *store_,   exchange_,        *contents_,
                       *committer_, forecast_, is_notice_stale_, slices};
-      resumer.run(last_cost_, [this] { commit_phase(); });
+      resumer.run(last_cost_, [this] { commit_phase(call_); });
       break;
     } catch (const SliceLog::WitnessVerdict& found) {
       verdict = found;
@@ -155,9 +174,9 @@ void Keeper::run_feed(const detail::Feed& feed) {
   follow_commit();
 }
 
-void Keeper::commit_phase() {
+void Keeper::commit_phase(const Call& call) {
   const Time began = Clock::now();
-  committer_->commit_phase();
+  committer_->commit_phase(call);
   contents_->updates().note_commit();
   last_cost_ = Clock::now() - began;
 }

@@ -24,12 +24,12 @@ class Keeper {
 
   void restore();
   void keep_new_containers();
-  void commit();
-  /// For a call of run_resumable() that ends with the phase before `end`.
-  void note_call(std::uint64_t end);
+  void commit(bool ends_a_body);
+  /// For the phases that are committed from now on, other than by the program's own commit().
+  void note_call(const Call& call);
   /// Call it if nothing has been committed since the restore. If an earlier attempt has got through
   /// that call's first phase, the commit has all that precedes the call. It undoes the repetition.
-  void undo_what_was_repeated(std::uint64_t end, bool is_first_call);
+  void undo_what_was_repeated(const Call& call, bool is_first_call);
   /// Runs a resumable phase and commits it.
   void run_feed(const detail::Feed& feed);
 
@@ -53,9 +53,16 @@ class Keeper {
   /// If the containers have half of a phase, it is misuse to use them outside run_resumable().
   void close_half_of_phase();
   void open_parts();
-  /// An epoch: since the last commit or restore, in any process.
-  bool has_any_container_changed(bool looks_for_writes);
-  void commit_phase();
+  /// By how many processes have found any.
+  struct Changes {
+    std::uint64_t of_containers = 0;
+    std::uint64_t of_values = 0;
+
+    bool any() const { return of_containers + of_values > 0; }
+  };
+  /// An epoch. They are those since the last commit or restore.
+  Changes find_changes(bool looks_for_writes);
+  void commit_phase(const Call& call);
   void follow_commit();
 
   std::shared_ptr<Store> store_;
@@ -66,6 +73,9 @@ class Keeper {
   std::unique_ptr<Contents> contents_;
   std::unique_ptr<DiskWriter> disk_;
   std::unique_ptr<Committer> committer_;
+  Call call_;
+  /// The program has changed its restored state before its first run(), as it may on purpose.
+  bool has_adapted_state_ = false;
   /// The best guess at what a commit costs, before any trial.
   Duration last_cost_{};
   /// The slices have stopped for a notice that still stands, and no hand-over has followed.

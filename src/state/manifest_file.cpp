@@ -77,7 +77,8 @@ void take_later_containers(Reader& reader, Manifest& manifest) {
 void take_start_and_checks(Reader& reader, Manifest& manifest) {
   HalfDone& half_done = manifest.half_done;
   half_done.has_start = reader.take<std::uint8_t>() != 0;
-  manifest.is_amid_call = reader.take<std::uint8_t>() != 0;
+  manifest.call.is_resumable = reader.take<std::uint8_t>() != 0;
+  take_all(reader, manifest.call.end);
   take_all(reader, half_done.setting, half_done.tally, half_done.witness.slice,
            half_done.witness.updates, half_done.witness.digest);
   for (LaterContainer& later : manifest.later) later.is_restored = reader.take<std::uint8_t>() != 0;
@@ -174,8 +175,9 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
     put_all(body, later.description, later.operation, later.given_name, later.label,
             later.is_destroyed);
   }
-  put_all(body, half_done.has_start, manifest.is_amid_call, half_done.setting, half_done.tally,
-          half_done.witness.slice, half_done.witness.updates, half_done.witness.digest);
+  put_all(body, half_done.has_start, manifest.call.is_resumable, manifest.call.end,
+          half_done.setting, half_done.tally, half_done.witness.slice, half_done.witness.updates,
+          half_done.witness.digest);
   for (const LaterContainer& later : manifest.later) put_all(body, later.is_restored);
   for (const Piece& piece : manifest.pieces)
     put_all(body, piece.contents.entries, piece.contents.digest);

@@ -207,8 +207,9 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
 void PieceMaker::add_part(Draft& draft, std::size_t container, Findings found, const Survey& job) {
   const bool keeps_start = handlings_[container].keeps_start;
   Addition addition = choose_addition(job, found.kept.count);
-  // Or the pieces of the start would stand for it.
-  if (addition == Addition::emptiness && draft.last_of(container) != nullptr)
+  // Or what it had at the start would stand for it.
+  if (addition == Addition::emptiness &&
+      (draft.last_of(container) != nullptr || handlings_[container].is_new_in_phase))
     addition = Addition::whole;
   if (addition == Addition::whole || addition == Addition::emptiness) {
     found = {.own = found.own};
@@ -220,7 +221,8 @@ void PieceMaker::add_part(Draft& draft, std::size_t container, Findings found, c
                                  " is not what the last commit has, but no change was found"));
   }
   if (addition == Addition::nothing || addition == Addition::emptiness) return;
-  const auto size = addition == Addition::whole ? &Survey::plain_bytes : &Survey::changed_plain_bytes;
+  const auto size =
+      addition == Addition::whole ? &Survey::plain_bytes : &Survey::changed_plain_bytes;
   draft.add({.container = container,
              .depth = found.kept.count,
              .plain_bytes = job.*size,

@@ -39,6 +39,8 @@ struct Handling {
   /// Unless any are carried, it has those of the phase's start. What it adds is of slices.
   bool keeps_start = false;
   bool saves_part = true;
+  /// A restore leaves it as the program has made it, so even its emptiness needs a piece.
+  bool is_new_in_phase = false;
 };
 
 Fingerprint fingerprint_of(const detail::KeptPart& part);

@@ -96,7 +96,7 @@ Status State::keep_new_containers() {
 }
 
 Status State::commit() {
-  return commit_by("commit", [this] { keeper_->commit(); });
+  return commit_by("commit", [this] { keeper_->commit(/*ends_a_body=*/false); });
 }
 
 std::uint64_t State::phase() const {
@@ -125,11 +125,12 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
   // A plain loop may follow the program's own commits, to tell the job that none is left.
   const bool counts_commits = is_resumable && !has_failed_ && phase() > restored_phases_;
   const std::uint64_t reached = std::max(end_of_calls_, counts_commits ? phase() : 0);
-  if (end == 0 || (end > reached && !is_resumable)) return Status::done;
+  if (end == 0) return Status::done;
   if (end > reached) {
-    keeper_->note_call(end);
+    const state::Call begun{end, is_resumable};
+    keeper_->note_call(begun);
     if (has_failed_ || phase() > restored_phases_ || phase() == 0) return Status::done;
-    return finish_phase_and([&] { keeper_->undo_what_was_repeated(end, end_of_calls_ == 0); });
+    return finish_phase_and([&] { keeper_->undo_what_was_repeated(begun, end_of_calls_ == 0); });
   }
   return finish_phase_and([&] {
     throw MisuseError(
@@ -160,7 +161,7 @@ void State::begin_body() {
 
 Status State::end_body() {
   is_in_body_ = false;
-  return commit();
+  return commit_by("commit", [this] { keeper_->commit(/*ends_a_body=*/true); });
 }
 
 Status State::run_chosen(Phase chosen, const PhaseRunner& run_phase) {

@@ -55,6 +55,15 @@ struct LaterContainer {
   }
 };
 
+/// Of run() or run_resumable(), or their like in Python.
+struct Call {
+  /// It runs no phase from this one on.
+  std::uint64_t end = 0;
+  bool is_resumable = false;
+
+  static auto fields(auto& self) { return std::tie(self.end, self.is_resumable); }
+};
+
 /// The same in every process.
 struct Manifest {
   /// Later commits have higher ones, whether or not the earlier were done.
@@ -91,14 +100,14 @@ struct Manifest {
   std::vector<LaterContainer> later = {};
   /// On how many its pieces were placed. It is not written to disk.
   int nodes = 0;
-  /// Its last phase was that of a call of run_resumable() with more phases to come.
-  bool is_amid_call = false;
+  /// Of the call whose loop has committed its last phase. Its end is 0 if the program did that.
+  Call call = {};
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
                     self.names, self.operations, self.value_names, self.pieces, self.is_plain,
-                    self.later, self.nodes, self.is_amid_call);
+                    self.later, self.nodes, self.call);
   }
 
   /// Its place among the containers.

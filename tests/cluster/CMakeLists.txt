@@ -316,8 +316,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.OrAChangeToAValue
   Resuming.OrAWriteToScratchValuesThatCannotBeSaved
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
-  Resuming.SoIsOneThatWouldUndoFinishedSlices
-  Resuming.AndAPlainPhaseOnTopOfFinishedSlices)
+  Resuming.AWriteThatWouldUndoFinishedSlicesComesBeforeThem
+  Resuming.APlainPhaseGetsNothingOfFinishedSlices)
 add_scenarios(light SHAPES 3:3:1 SCENARIOS
   ChosenPhases.ARetrySkipsThePhaseThatIsCommitted ChosenPhases.ACallThatCanNeverRunIsRefused)
 add_scenarios(light SHAPES 5:5:1 SCENARIOS

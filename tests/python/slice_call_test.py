@@ -25,6 +25,25 @@ def lose_one_between_stages():
     return relay.Job.join().run_with_recovery(attempt)
 
 
+def halve_before_each_stage():
+    checkpoints = relay.Checkpoints()
+
+    def attempt(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 1)
+        state = relay.State(checkpoints, updates, step=64)
+        state.restore()
+        for end in (1, 2):
+            state.values["step"] //= 2
+            if end == 2 and launch_rank == 1:
+                os.kill(os.getpid(), signal.SIGKILL)
+            state.run_resumable(counts, 1, lambda _round, _slice, add: add(0, state.values["step"]),
+                                rounds=end)
+        return relay.Collectives(job).all_reduce(int(counts.local.sum()))
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
 def call_both(first, second):
     updates = relay.Updates(relay.Job.join())
     counts = relay.Array(updates, 1)
@@ -101,6 +120,9 @@ class SliceCalls(unittest.TestCase):
     def test_a_retry_skips_the_phase_that_is_committed(self):
         outcome = run(lose_one_between_stages, processes=3, nodes=3)
         self.assertEqual(outcome.results, {0: 505, 2: 505})
+
+    def test_and_undoes_what_it_has_done_to_the_values_before_that(self):
+        self.assertEqual(set(run(halve_before_each_stage, processes=3).results.values()), {32 + 16})
 
     def test_a_call_that_can_never_run_is_refused(self):
         for calls in [("one", "one"), ("rounds", "rounds"), ("one", "plain"), ("plain", "rounds"),

@@ -42,6 +42,7 @@ class SeesTheStart(HalfTest):
 
     def test_a_container_that_the_slices_have_emptied(self):
         self.assert_goes_on("emptied", 10)
+        self.assert_goes_on("struck-off", 0)
 
     def test_sets_that_are_finished_after_the_restore(self):
         self.assert_goes_on("sets", 0)
@@ -49,6 +50,7 @@ class SeesTheStart(HalfTest):
     def test_what_precedes_a_call_that_has_committed_a_phase_counts_once(self):
         self.assert_goes_on("repeated phases", 11)
         self.assert_goes_on("repeated until", 11)
+        self.assert_goes_on("between", 2 * SLICES + 1)
 
     def test_a_change_that_changes_nothing_at_the_start(self):
         self.assert_gives("beside before", SLICES, LOSSES=2, most_made=SLICES // 2)

@@ -20,6 +20,7 @@ using Word = std::uint64_t;
 
 constexpr Word size = 12;
 constexpr Word slices = 9;
+constexpr Word unfinished_and_witness = 3 + 1;
 
 struct AddAndCall {
   void operator()(Word index, Word& value, Word amount) const {
@@ -100,7 +101,7 @@ TEST_F(Resuming, SlicesMayFeedAnyContainersAndHandlers) {
     EXPECT_THAT(sets.local().values(), Each(0));
     return Status::done;
   }));
-  expect_made_again(3);
+  expect_made_again(unfinished_and_witness);
 }
 
 /// The total's own process is the one that dies.
@@ -118,7 +119,7 @@ TEST_F(Resuming, ATotalInAnArrayHasTheSlicesThatAreNotMadeAgain) {
               slices * (slices - 1) / 2);
     return Status::done;
   }));
-  expect_made_again(3);
+  expect_made_again(unfinished_and_witness);
 }
 
 TEST_F(Resuming, AWriteThroughAReferenceCountsOnce) {
@@ -133,7 +134,7 @@ TEST_F(Resuming, AWriteThroughAReferenceCountsOnce) {
     EXPECT_EQ(relay::Collectives{phases.job()}.all_reduce(own), slices * (size + 100));
     return Status::done;
   }));
-  expect_made_again(3);
+  expect_made_again(unfinished_and_witness);
 }
 
 TEST_F(Resuming, ACommitOfSlicesLeavesThePhaseAndTheValues) {
@@ -146,7 +147,7 @@ TEST_F(Resuming, ACommitOfSlicesLeavesThePhaseAndTheValues) {
     EXPECT_EQ(++calls, 1);
     return resume(state, counts, [&](Word) { EXPECT_EQ(state.phase(), 0U); });
   }));
-  expect_made_again(3);
+  expect_made_again(unfinished_and_witness);
 }
 
 TEST_F(Resuming, AnEarlierChangeToAnotherContainerCostsTheProgress) {
@@ -256,32 +257,35 @@ TEST_F(Resuming, WithoutANamedContainerAnyEarlierChangeIsRefused) {
   });
 }
 
-/// The first attempt can't see it, since it changes nothing then.
-TEST_F(Resuming, SoIsOneThatWouldUndoFinishedSlices) {
-  expect_refusal([&](relay::Updates& phases) {
+/// It changes nothing at the phase's start, which is what a retry sees too.
+TEST_F(Resuming, AWriteThatWouldUndoFinishedSlicesComesBeforeThem) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
     relay::Array<Word> counts{phases, size};
     relay::Array<int> seen{phases, slices};
     relay::State state{checkpoints, phases};
     if (state.restore() == Status::failed) return Status::failed;
     for (int& count : seen.local().values()) count = 0;
-    return resume(state, counts, [&](Word slice) { seen.add(slice, 1); });
-  });
-  EXPECT_EQ(job.size(), ranks - 1);
+    if (resume(state, counts, [&](Word slice) { seen.add(slice, 1); }) == Status::failed)
+      return Status::failed;
+    EXPECT_THAT(counts.local().values(), Each(slices));
+    EXPECT_THAT(seen.local().values(), Each(1));
+    return Status::done;
+  }));
+  expect_made_again(unfinished_and_witness);
 }
 
-TEST_F(Resuming, AndAPlainPhaseOnTopOfFinishedSlices) {
-  expect_refusal([&](relay::Updates& phases) {
+TEST_F(Resuming, APlainPhaseGetsNothingOfFinishedSlices) {
+  EXPECT_FALSE(run([&](relay::Updates& phases) {
     relay::Array<Word> counts{phases, size};
-    relay::Array<Word> scratch{phases, 1, {.conveyor = {.label = 1}, .is_scratch = true}};
     relay::State state{checkpoints, phases};
     if (state.restore() == Status::failed) return Status::failed;
     if (job.generation() == 0) return resume(state, counts);
-    scratch.add(0, 1);
+    for (Word index = 0; index < size && self == 2; ++index) counts.add(index, 1);
     EXPECT_EQ(phases.finish(), Status::done);
-    if (self == 2) counts.add(0, 1);
-    EXPECT_EQ(phases.finish(), Status::failed);
-    return Status::failed;
-  });
+    EXPECT_THAT(counts.local().values(), Each(1));
+    return Status::done;
+  }));
+  expect_made_again(0);
 }
 
 /// Slices are slow until there is a snapshot. Rank 1 dies then, and rank 2 in the replay.

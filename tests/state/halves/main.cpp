@@ -200,6 +200,33 @@ class Attempt {
     report(total(other.local()) + attempts);
   }
 
+  /// The same between a resumable call and a plain loop.
+  void between() {
+    relay::Array<Word> counts{updates_, 1};
+    Word turns = 0;
+    relay::State state{checkpoints_, updates_, turns};
+    require(state.run_resumable(
+        Phase{0}, slices, [](Word, auto& all) { all.add(0, 1); }, counts));
+    counts.local().for_each([](Word /*index*/, Word& count) { count *= 2; });
+    ++turns;
+    require(state.run(3, [&](Word phase) {
+      if (phase == 2) pass(slices);
+    }));
+    report(total(counts.local()) + turns);
+  }
+
+  void struck_off() {
+    relay::State state{checkpoints_, updates_};
+    require(state.restore());
+    relay::HashSet<Word> suspects{updates_};
+    suspects.insert(7);
+    require(state.keep_new_containers());
+    resume(state, 0, [&](Word slice) {
+      if (slice == 0) suspects.erase(7);
+    });
+    report(sum(suspects.local().size()));
+  }
+
   void sets() {
     relay::DisjointSets sets{updates_, 2 * slices + 1};
     relay::State state{checkpoints_, updates_};
@@ -337,6 +364,8 @@ int run(relay::Job& job, relay::Checkpoints& checkpoints, const std::string& sto
       {"filter", &Attempt::filter},
       {"rounds", &Attempt::rounds},
       {"flaw", &Attempt::flaw},
+      {"between", &Attempt::between},
+      {"struck-off", &Attempt::struck_off},
       {"witnessed", &Attempt::witnessed},
       {"constant", &Attempt::constant},
       {"repeated", &Attempt::repeated}};
