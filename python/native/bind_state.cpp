@@ -148,10 +148,9 @@ class StateHandle {
           keeping->values = values;
           keeping->digest = digest;
           keeping->feed = feed;
-          const bool is_skipped = keeping->state.phase() > number;
           const Status status =
               phase.run(keeping->state, phases->updates, Phase{number}, slices, *feed);
-          if (!is_skipped) phases->is_open = false;
+          phases->is_open = false;
           if (status == Status::failed) throw JobFailed{phases->updates.job().failure().value()};
         },
         [feed](std::exception_ptr error) { feed->end(std::move(error)); });
@@ -170,6 +169,7 @@ class StateHandle {
       keeping->digest = digest;
       if (state::StateAccess::begin_loop(keeping->state, end, is_resumable) == Status::failed)
         throw JobFailed{phases->updates.job().failure().value()};
+      if (end > 0 && state::StateAccess::may_repeat_work(keeping->state)) phases->is_open = false;
       return keeping->values;
     });
   }

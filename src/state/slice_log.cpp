@@ -7,6 +7,12 @@
 #include "relay/updates/detail/witness.hpp"
 
 namespace relay::state {
+namespace {
+
+/// In Standing::changed_before.
+constexpr std::uint64_t bit_of_values = std::uint64_t{1} << 63;
+
+}  // namespace
 
 Keeper::SliceLog::SliceLog(Store& store, Exchange& exchange, Contents& contents,
                            Committer& committer, const detail::Feed& feed,
@@ -40,10 +46,13 @@ void Keeper::SliceLog::go_on_from_commit() {
 void Keeper::SliceLog::describe_call(StopReport& first) {
   first.changed_before = find_earlier_changes();
   first.forbids_commits = first.changed_before != 0;
+  const std::uint64_t values = contents_.digest_of_values();
+  // A commit has them in the bytes of rank 0, and equal ones may differ elsewhere.
+  if (exchange_.job().rank() == 0 && values != checksum_of(committer_.last()->manifest.values))
+    first.changed_before |= bit_of_values;
   if (store_.phase_of_last_call == committer_.phases())
     first.changed_before_last_time = store_.changed_before_last_call;
-  first.setting = contents_.digest_of_values() +
-                  detail::hash_key(checksum_of(detail::encode(contents_.containers())));
+  first.setting = values + detail::hash_key(checksum_of(detail::encode(contents_.containers())));
 }
 
 /// A commit of slices would keep such a change, and a program that resumes would make it again.
@@ -51,7 +60,7 @@ std::uint64_t Keeper::SliceLog::find_earlier_changes() {
   std::uint64_t changed = 0;
   for (const std::size_t container : contents_.containers()) {
     if (committer_.is_as_committed(container)) continue;
-    changed |= std::uint64_t{1} << container % 64;
+    changed |= std::uint64_t{1} << container % 63;
     const bool is_named = contents_.parts()[container] == feed_.part;
     const bool is_fed = is_named || feed_.part == nullptr;
     if (!(is_fed && feed_.refuses_changes) && half_done_.finished.empty()) continue;
@@ -69,7 +78,7 @@ const char* Keeper::SliceLog::difference_from_commit(const Standing& first) cons
     return "the call has another container or number of slices";
   if (committed().setting != first.setting)
     return "the State has other values or containers at the call";
-  if (first.changed_before != 0) return "a container has changed before the call";
+  if (first.forbids_commits) return "a container has changed before the call";
   if (verdict_ && !verdict_->is_alike) return "one of them gives other updates now";
   return nullptr;
 }

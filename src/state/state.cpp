@@ -129,7 +129,7 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
   if (end > reached) {
     const state::Call begun{end, is_resumable};
     keeper_->note_call(begun);
-    if (has_failed_ || phase() > restored_phases_ || phase() == 0) return Status::done;
+    if (!may_repeat_work()) return Status::done;
     return finish_phase_and([&] { keeper_->undo_what_was_repeated(begun, end_of_calls_ == 0); });
   }
   return finish_phase_and([&] {
@@ -139,6 +139,10 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
                ". Phases count on from call to call, so one more is phase ", reached,
                ", with the end ", reached + 1, ". Leave out a call that is to run none"));
   });
+}
+
+bool State::may_repeat_work() const {
+  return !has_failed_ && phase() > 0 && phase() == restored_phases_;
 }
 
 Status State::repeat_until(std::uint64_t end, const PhaseRunner& run_phase) {

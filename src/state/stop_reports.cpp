@@ -81,7 +81,8 @@ Standing sum_up(std::span<const StopReport> by_rank, std::span<const Rank> maker
   }
   if ((changed_before_last_time & ~all.changed_before) != 0) {
     throw MisuseError(
-        "run_resumable: before the loss, a container had changed between the last commit and this "
+        "run_resumable: before the loss, a container or value had changed between the last commit "
+        "and this "
         "call, and this attempt has not made that change again. What follows a call belongs to the "
         "next phase. Make it just before that phase's call, or commit it in a phase of its own");
   }

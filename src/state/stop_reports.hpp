@@ -94,7 +94,8 @@ struct Standing {
   WitnessSlice witness = {};
   /// That of rank 0. The phase can't be committed if another has other values.
   std::uint64_t setting = 0;
-  /// A bit for each container that has changed between the last commit and the call, modulo 64.
+  /// What has changed between the last commit and the call: a bit for the values, and one for
+  /// each container, modulo 63.
   std::uint64_t changed_before = 0;
 
   static auto fields(auto& self) {

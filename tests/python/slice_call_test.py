@@ -44,6 +44,16 @@ def halve_before_each_stage():
     return relay.Job.join().run_with_recovery(attempt)
 
 
+def add_beside_a_call(folder):
+    updates = relay.Updates(relay.Job.join())
+    counts, seeds = relay.Array(updates, 1), relay.HashMap(updates)
+    state = relay.State(relay.Checkpoints(directory=folder, name="one", resume="any"), updates)
+    state.restore()
+    seeds.add(np.arange(1))
+    state.run_resumable(counts, 2, lambda _round, _slice, add: add(0, 1), rounds=1)
+    return int(seeds.local_entries()[1].sum())
+
+
 def call_both(first, second):
     updates = relay.Updates(relay.Job.join())
     counts = relay.Array(updates, 1)
@@ -123,6 +133,11 @@ class SliceCalls(unittest.TestCase):
 
     def test_and_undoes_what_it_has_done_to_the_values_before_that(self):
         self.assertEqual(set(run(halve_before_each_stage, processes=3).results.values()), {32 + 16})
+
+    def test_a_skipped_call_ends_the_phase_as_its_commit_would(self):
+        folder = str(temporary_folder(self))
+        for _ in range(2):
+            self.assertEqual(run_cleanly(add_beside_a_call, folder, processes=1, nodes=1), [1])
 
     def test_a_call_that_can_never_run_is_refused(self):
         for calls in [("one", "one"), ("rounds", "rounds"), ("one", "plain"), ("plain", "rounds"),

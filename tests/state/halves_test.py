@@ -70,7 +70,8 @@ class StartsAgain(HalfTest):
         self.assert_gives("filter", SLICES // 2, LOSSES=1)
 
     def test_a_retry_that_lacks_an_update_from_before_the_call_is_refused(self):
-        self.assertIn("has not made that change again", self.tell("beside after", LOSSES=1).stdout)
+        for story in ["beside after", "beside value-after"]:
+            self.assertIn("has not made that change again", self.tell(story, LOSSES=1).stdout)
 
 
 class Witness(HalfTest):

@@ -143,6 +143,8 @@ class State {
   /// Restores if need be, for a call that runs no phase from `end` on. Refuses one that can never
   /// run any.
   Status begin_call(const char* call, std::uint64_t end, bool is_resumable);
+  /// It has restored some phases, and has committed none since.
+  bool may_repeat_work() const;
   Status repeat_until(std::uint64_t end, const PhaseRunner& run_phase);
   Status commit_by(const char* call, const std::function<void()>& step);
   Status run_feed(const detail::Feed& feed);

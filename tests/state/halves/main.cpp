@@ -157,11 +157,12 @@ class Attempt {
     report(10 * before + sum(left.local().size()));
   }
 
-  /// Another container is zeroed before each call, or updated after it.
+  /// Another container is zeroed before each call, or it or a value is changed after it.
   void beside() {
     Map counts{updates_};
     relay::Array<Word> other{updates_, 1};
-    relay::State state{checkpoints_, updates_};
+    Word turns = 0;
+    relay::State state{checkpoints_, updates_, turns};
     require(state.restore());
     const Word struck = variant_ == "before" ? 0 : 1;
     while (state.phase() < 2) {
@@ -173,6 +174,7 @@ class Attempt {
       };
       require(state.run_resumable(counts, Phase{state.phase()}, slices, call_closure, make));
       if (variant_ == "after") other.add(0, 1);
+      if (variant_ == "value-after") ++turns;
     }
     report(total(other.local()));
   }
