@@ -276,7 +276,8 @@ HandOver try_until_settled(Custody& custody, const std::function<Job()>& regroup
 bool would_be_missed(const Custody& custody, HandOver::Outcome outcome) {
   // Only those that lack room are known to go on. Otherwise all may be at the program's end.
   const bool does_job_go_on = outcome == HandOver::Outcome::no_room;
-  return outcome != HandOver::Outcome::done &&
+  // Those that try their heirs stay meanwhile.
+  return outcome != HandOver::Outcome::done && outcome != HandOver::Outcome::untried_heirs &&
          std::ranges::any_of(list_wanted_stores(custody), [&](const auto& entry) {
            return is_needed(*entry.second) && (does_job_go_on || !entry.second->has_run_to_the_end);
          });

@@ -64,9 +64,14 @@ bool has_any_come_as_far(std::span<const Holdings> by_rank) {
   return furthest.empty();
 }
 
-bool may_all_stay(std::span<const Holdings> by_rank) {
-  return std::ranges::all_of(by_rank, [](const Holdings& holdings) {
-    return !holdings.report.is_leaving || holdings.may_stay;
+/// A newcomer that must go, as a misfit does, takes along no tried leaver that could wait.
+bool may_leavers_stay(std::span<const Holdings> by_rank) {
+  const bool is_any_tried = std::ranges::any_of(by_rank, [](const Holdings& holdings) {
+    return holdings.report.is_leaving && !holdings.report.is_new;
+  });
+  return std::ranges::all_of(by_rank, [&](const Holdings& holdings) {
+    return !holdings.report.is_leaving || holdings.may_stay ||
+           (is_any_tried && holdings.report.is_new);
   });
 }
 
@@ -101,7 +106,7 @@ HandOver::Outcome judge(std::span<const Holdings> by_rank, std::span<const int> 
     return HandOver::Outcome::no_room;
   const bool are_untried =
       std::ranges::any_of(will.estates, rests_on_newcomers) || !has_any_come_as_far(by_rank);
-  if (are_untried && may_all_stay(by_rank)) return HandOver::Outcome::untried_heirs;
+  if (are_untried && may_leavers_stay(by_rank)) return HandOver::Outcome::untried_heirs;
   if (!is_any_needed || has_veteran) return HandOver::Outcome::done;
   // By themselves, newcomers match only Checkpoints that all exist at once: see identify().
   const bool can_restore_alone = will.news.used.count() <= std::ssize(will.estates) &&
@@ -174,7 +179,7 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const MergedRepor
   plan.will.labels = std::ranges::max_element(by_rank, {}, count_labels)->labels;
   plan.will.outcome = judge(by_rank, sites.nodes, could_inherit, plan.will);
   // The few that have room would get everything, for leavers that then stay.
-  if (plan.will.outcome == HandOver::Outcome::no_room && may_all_stay(by_rank)) {
+  if (plan.will.outcome == HandOver::Outcome::no_room && may_leavers_stay(by_rank)) {
     for (Estate& estate : plan.will.estates) estate.manifest = {};
   }
   return plan;

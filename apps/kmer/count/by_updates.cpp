@@ -88,11 +88,14 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
   team.abort_on_error([&] { state.emplace(checkpoints, updates, slices, fingerprint); });
   team.run_state_call([&] { return state->restore(); });
   if (fingerprint != reads.fingerprint()) return std::nullopt;
-  const std::uint64_t resumed_items = counters.local().size();
+  std::uint64_t resumed_items = counters.local().size();
 
   bool has_read = false;
   const auto make = [](std::uint64_t slice, auto update, int slice_count, relay::Updates& served,
-                       relay::Array<Intake>& by_input, Team& crew, Reads& reader, bool& is_reader) {
+                       relay::Array<Intake>& by_input, Team& crew, Reads& reader, bool& is_reader,
+                       const Counters<Word>& table, std::uint64_t& resumed) {
+    // The counts of committed slices come in only at the call.
+    if (table.statistics().pulled == 0) resumed = table.local().size();
     const auto add_block = [&](const TextBlock& block) {
       add_kmers<Word>(block.text(), reader, update);
       served.begin_and_serve();
@@ -112,7 +115,7 @@ std::optional<Intake> count_resumably(Team& team, Reads& reads, relay::Checkpoin
   team.run_state_call([&] {
     return state->run_resumable(counters, relay::Phase{0}, slices, make, slices, updates, intake,
                                 relay::unsaved(team), relay::unsaved(reads),
-                                relay::unsaved(has_read));
+                                relay::unsaved(has_read), counters, relay::unsaved(resumed_items));
   });
 
   // Who has read is not committed, since a slice must have the same effect in any process.
