@@ -97,7 +97,7 @@ Status State::keep_new_containers() {
 }
 
 Status State::commit() {
-  return commit_by("commit", [this] { keeper_->commit(); });
+  return commit_by("commit", [this] { keeper_->commit(/*ends_a_body=*/false); });
 }
 
 std::uint64_t State::phase() const {
@@ -126,11 +126,12 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
   // A plain loop may follow the program's own commits, to tell the job that none is left.
   const bool counts_commits = is_resumable && !has_failed_ && phase() > restored_phases_;
   const std::uint64_t reached = std::max(end_of_calls_, counts_commits ? phase() : 0);
-  if (end == 0 || (end > reached && !is_resumable)) return Status::done;
+  if (end == 0) return Status::done;
   if (end > reached) {
-    keeper_->note_call(end);
-    if (has_failed_ || phase() > restored_phases_ || phase() == 0) return Status::done;
-    return finish_phase_and([&] { keeper_->undo_what_was_repeated(end, end_of_calls_ == 0); });
+    const state::Call begun{end, is_resumable};
+    keeper_->note_call(begun);
+    if (!may_repeat_work()) return Status::done;
+    return finish_phase_and([&] { keeper_->undo_what_was_repeated(begun, end_of_calls_ == 0); });
   }
   return finish_phase_and([&] {
     throw MisuseError(
@@ -139,6 +140,10 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
                ". Phases count on from call to call, so one more is phase ", reached,
                ", with the end ", reached + 1, ". Leave out a call that is to run none"));
   });
+}
+
+bool State::may_repeat_work() const {
+  return !has_failed_ && phase() > 0 && phase() == restored_phases_;
 }
 
 Status State::repeat_until(std::uint64_t end, const PhaseRunner& run_phase) {
@@ -161,7 +166,7 @@ void State::begin_body() {
 
 Status State::end_body() {
   is_in_body_ = false;
-  return commit();
+  return commit_by("commit", [this] { keeper_->commit(/*ends_a_body=*/true); });
 }
 
 Status State::run_chosen(Phase chosen, const PhaseRunner& run_phase) {

@@ -42,6 +42,7 @@ class SeesTheStart(HalfTest):
 
     def test_a_container_that_the_slices_have_emptied(self):
         self.assert_goes_on("emptied", 10)
+        self.assert_goes_on("struck-off", 0)
 
     def test_sets_that_are_finished_after_the_restore(self):
         self.assert_goes_on("sets", 0)
@@ -49,6 +50,7 @@ class SeesTheStart(HalfTest):
     def test_what_precedes_a_call_that_has_committed_a_phase_counts_once(self):
         self.assert_goes_on("repeated phases", 11)
         self.assert_goes_on("repeated until", 11)
+        self.assert_goes_on("between", 2 * SLICES + 1)
 
     def test_a_change_that_changes_nothing_at_the_start(self):
         self.assert_gives("beside before", SLICES, LOSSES=2, most_made=SLICES // 2)
@@ -68,7 +70,8 @@ class StartsAgain(HalfTest):
         self.assert_gives("filter", SLICES // 2, LOSSES=1)
 
     def test_a_retry_that_lacks_an_update_from_before_the_call_is_refused(self):
-        self.assertIn("has not made that change again", self.tell("beside after", LOSSES=1).stdout)
+        for story in ["beside after", "beside value-after"]:
+            self.assertIn("has not made that change again", self.tell(story, LOSSES=1).stdout)
 
 
 class Witness(HalfTest):
@@ -92,7 +95,8 @@ class NeverResumed(HalfTest):
     def test_a_new_job_gets_the_whole_phases(self):
         flags = ["--checkpoint-dir", temporary_folder(self) / "saved"]
         self.tell("rounds", flags=flags, LOSSES=1, DOOMED=1)
-        for end, expected in [("one", SLICES), ("gather", 1), ("plain", 2 * SLICES)]:
+        for end, expected in [("one", SLICES), ("gather", 1), ("plain", 2 * SLICES),
+                              ("plain-commit", 2 * SLICES)]:
             self.assert_gives(f"rounds {end}", expected, flags=[*flags, "--resume"])
 
     def test_half_a_phase_without_its_start_is_closed_until_the_call(self):
