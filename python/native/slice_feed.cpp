@@ -27,7 +27,11 @@ SliceFeed::Batch SliceFeed::take(Updates& updates) {
   const auto is_serving = [&] { return Clock::now() < end_of_service; };
   const auto has_news = [&] { return batch_ || why_given_up_ || updates.failure(); };
   Lock lock{mutex_};
-  while (!changed_.wait_for(lock, is_serving() ? turn_interval : signal_interval, has_news)) {
+  const auto await_news = [&] {
+    const Session::Loan loan{session_};
+    return changed_.wait_for(lock, is_serving() ? turn_interval : signal_interval, has_news);
+  };
+  while (!await_news()) {
     lock.unlock();
     if (is_serving() || updates.job().failure()) updates.begin_and_serve();
     lock.lock();
@@ -55,7 +59,11 @@ std::optional<SliceFeed::Values> SliceFeed::fetch_values(const Updates& updates)
   if (!std::exchange(may_values_differ_, false) || updates.failure()) return std::nullopt;
   request_.wants_values = true;
   changed_.notify_all();
-  changed_.wait(lock, [&] { return values_ || why_given_up_; });
+  {
+    // A signal handler may run first, in the thread that is to answer.
+    const Session::Loan loan{session_};
+    changed_.wait(lock, [&] { return values_ || why_given_up_; });
+  }
   throw_if_given_up(lock, updates);
   return std::exchange(values_, std::nullopt);
 }

@@ -53,6 +53,7 @@ bool Dialer::may_detour() const {
 std::optional<Dialer::Answer> Dialer::step(Time now) {
   for (Attempt& attempt : attempts_) {
     attempt.step(now);
+    if (attempt.take_crowding()) path().note_crowding(now);
     if (attempt.stage() != Stage::answered) continue;
     note_success(attempt, now);
     return Answer{attempt.take_answer(), attempt.take_channel(), attempt.third()};
@@ -90,7 +91,7 @@ void Dialer::note_success(const Attempt& attempt, Time now) {
 
 bool Dialer::judge(const Attempt& attempt, Time now) {
   const AgentAddress* const third = attempt.third();
-  const Stage stage = attempt.stage();
+  Stage stage = attempt.stage();
   if (third != nullptr && switchboard_.thirds.is_paused(*third)) {
     path().owe(*third);
     return true;
@@ -101,6 +102,11 @@ bool Dialer::judge(const Attempt& attempt, Time now) {
   if (!attempt.has_ended()) return false;
 
   if (stage == Stage::put_off || stage == Stage::cut_off) ending_ = stage;
+  // Its turn was over, which says nothing against the peer.
+  if (third != nullptr && attempt.was_cut_off_waiting() && path().is_crowded(now)) {
+    stage = Stage::crowded_out;
+    ending_ = Stage::put_off;
+  }
   if (stage != Stage::put_off && stage != Stage::crowded_out) note_failure(attempt, now);
   if (third != nullptr) {
     judge_detour(*third, stage, now);
@@ -121,11 +127,13 @@ void Dialer::judge_detour(const AgentAddress& third, Stage stage, Time now) {
   if (stage != Stage::put_off && stage != Stage::crowded_out) return;
   call_back_ = &third;
   call_back_at_ = now + longest_back_off;
+  is_call_back_free_ = stage == Stage::put_off;
   if (stage == Stage::crowded_out) {
     path().owe(third);
   } else {
     // That third has done its part, so there is no other to look for.
     next_detour_ = call_back_at_;
+    awaits_a_third_ = false;
   }
 }
 
@@ -163,12 +171,16 @@ bool Dialer::can_afford_direct(Time now) {
   if (std::exchange(is_direct_free_, false) || request_.address.is_local()) return true;
   if (path().healed_at() > dialled_at_.value_or(began_)) return true;
   if (last_try_since_ && path().answers(began_, now)) return true;
-  const bool can_afford =
-      request_.routes == Routes::back_to_direct
-          ? path().may_scout(next_direct_, now)
-          : switchboard_.budget.pay(path().prospect(began_, now), next_direct_, now);
-  has_paid_ |= can_afford;
-  return can_afford;
+  if (request_.routes != Routes::back_to_direct) return pay(next_direct_, now);
+  const bool may_scout = path().may_scout(next_direct_, now);
+  has_paid_ |= may_scout;
+  return may_scout;
+}
+
+bool Dialer::pay(Time waiting_since, Time now) {
+  const bool is_paid = switchboard_.budget.pay(path().prospect(began_, now), waiting_since, now);
+  has_paid_ |= is_paid;
+  return is_paid;
 }
 
 void Dialer::dial_directly(Time now) {
@@ -228,8 +240,9 @@ void Dialer::dial_by_third(Time now) {
   }
   Thirds::Ticket ticket = switchboard_.thirds.take_ticket();
   const AgentAddress* const third = ticket ? choose_third(now) : nullptr;
-  if (third == nullptr) {
-    next_detour_ = Switchboard::next_look(now + HostPath::shortest_gap / 2);
+  awaits_a_third_ = third == nullptr;
+  if (awaits_a_third_) {
+    next_detour_ = Switchboard::next_look(now);
     return;
   }
   tried_thirds_[third] = now;
@@ -242,7 +255,9 @@ void Dialer::dial_by_third(Time now) {
 }
 
 const AgentAddress* Dialer::choose_third(Time now) {
-  if (call_back_ != nullptr && now >= call_back_at_) return std::exchange(call_back_, nullptr);
+  if (call_back_ != nullptr && now >= call_back_at_ &&
+      (is_call_back_free_ || pay(call_back_at_, now)))
+    return std::exchange(call_back_, nullptr);
   const AgentAddress* const other = request_.failed_third != nullptr ? search(now) : nullptr;
   const AgentAddress* const failed = std::exchange(request_.failed_third, nullptr);
   if (other != nullptr) return other;
@@ -291,6 +306,7 @@ void Dialer::distrust(Time now) {
 void Dialer::note_answer(AgentId third, Time asked_at, Time now) {
   if (request_.address.is_local()) return;
   path().note_answer(third, asked_at, now);
+  if (std::exchange(awaits_a_third_, false)) next_detour_ = now;
   // No attempt has met the network as it is now.
   if (now >= asked_at + late_answer || (!dialled_at_ && now >= next_direct_)) {
     is_direct_free_ = true;

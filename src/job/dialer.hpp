@@ -75,6 +75,9 @@ class Dialer {
   void distrust(Time now);
   /// The peer's agent has answered a question that was asked then. See HostPath.
   void note_answer(AgentId third, Time asked_at, Time now);
+  Duration usual_delay(Time now) const {
+    return request_.address.is_local() ? 0s : path().usual_delay(now);
+  }
   /// The peer is about to be reported, so every route is tried once more, whatever that costs.
   void begin_last_try(Time now);
   void end_last_try() { last_try_since_.reset(); }
@@ -107,6 +110,7 @@ class Dialer {
   void note_failure(const Attempt& attempt, Time now);
   void introduce(Attempt& attempt, Time now);
   bool can_afford_direct(Time now);
+  bool pay(Time waiting_since, Time now);
   void dial_directly(Time now);
   void make_room_for_direct(Time now);
   Duration time_to_connect(Time now) const;
@@ -134,12 +138,15 @@ class Dialer {
   bool is_refused_ = false;
 
   Time next_detour_;
+  /// It found none to call at its last look.
+  bool awaits_a_third_ = false;
   Time searched_at_;
   /// When it last called through each.
   std::map<const AgentAddress*, Time> tried_thirds_;
   /// A third that is to be called again, and when.
   const AgentAddress* call_back_ = nullptr;
   Time call_back_at_{};
+  bool is_call_back_free_ = false;
   bool was_third_refused_ = false;
 };
 

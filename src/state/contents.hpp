@@ -33,7 +33,9 @@ class Keeper::Contents {
   /// Replaces the start of the phase with what the restored commit has of its slices.
   void take_in_slices(Exchange& exchange);
 
-  /// Later containers may have been destroyed.
+  /// Notes the later containers that have been destroyed, and returns the parts that are not kept.
+  LaterContainers::PartsByNumber find_new_parts();
+  /// Throws MisuseError if there are any.
   void require_unchanged();
   void require_types_of(const WrittenCommit& written) const;
   void require_same_order(std::span<const std::uint64_t> saved_names) const;
@@ -49,6 +51,7 @@ class Keeper::Contents {
   std::uint64_t digest_of_places() const;
   /// The sum over the job does not depend on who owns which.
   std::uint64_t digest() const;
+  std::uint64_t digest_of_values() const;
   FirstContents sum_up() const;
 
   Updates& updates() const { return updates_; }
@@ -59,8 +62,6 @@ class Keeper::Contents {
   std::span<const Rank> makers() const { return makers_; }
 
  private:
-  /// Returns the parts that are not kept yet.
-  LaterContainers::PartsByNumber find_new_parts();
   void list_later_parts();
 
   Store& store_;

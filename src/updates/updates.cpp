@@ -8,6 +8,7 @@
 #include "api/abort_for_exception.hpp"
 #include "api/two_threads.hpp"
 #include "os/broken_invariant.hpp"
+#include "os/clock.hpp"
 #include "os/environment.hpp"
 #include "os/text.hpp"
 #include "relay/collectives/collectives.hpp"
@@ -37,9 +38,17 @@ bool is_held_up_by_open_phase(const Updates& asker) {
   return owner != nullptr && (owner == &asker || !owner->job().failure());
 }
 
+/// They outlast every Updates of their generation, since the next must place keys alike.
+struct KnownOwners {
+  const Process* process;
+  std::weak_ptr<Generation> generation;
+  std::shared_ptr<detail::JobOwners> owners;
+};
+
 struct Registry {
   std::mutex mutex;
   std::vector<const Updates*> all;
+  std::vector<KnownOwners> owners;
 };
 
 /// It is never destroyed, since a static Updates may be older.
@@ -67,6 +76,19 @@ detail::CostOfBytes Updates::cost_of_bytes_in(const Job& job) {
   return job.has_several_addresses() || job.node_count() >= many_nodes ? to_be_measured : cheap;
 }
 
+std::shared_ptr<detail::JobOwners> Updates::owners_in(const Job& job) {
+  const std::scoped_lock lock{registry().mutex};
+  std::vector<KnownOwners>& known = registry().owners;
+  std::erase_if(known, [](const KnownOwners& each) { return each.generation.expired(); });
+  for (const auto& [process, generation, owners] : known) {
+    if (process == job.process_.get() && generation.lock() == job.generation_) return owners;
+  }
+  auto owners =
+      std::make_shared<detail::JobOwners>(detail::JobOwners{detail::fresh_map(job.size())});
+  known.push_back({job.process_.get(), job.generation_, owners});
+  return owners;
+}
+
 Updates::~Updates() {
   end_phase();
   const std::scoped_lock lock{registry().mutex};
@@ -80,6 +102,11 @@ Status Updates::finish() {
                              " is in a call on the same job. Wait for all threads first"));
   }
   reject_if_in_handler("finish");
+  if (is_in_slice_) {
+    throw MisuseError(
+        "finish: make of run_resumable can't call this, since the processes make different numbers "
+        "of slices. That call finishes the phase. Get a gather's answers in an earlier phase");
+  }
   if (std::ranges::any_of(combiners_, &CombinerBase::is_letting_go)) {
     throw MisuseError("finish: a combiner's send function can't call this");
   }
@@ -154,10 +181,7 @@ std::map<std::size_t, const detail::KeptPart*> Updates::kept_parts(bool is_scrat
 
 std::uint64_t Updates::digest_of_unkept() const {
   std::uint64_t digest = 0;
-  const std::scoped_lock lock{registry().mutex};
-  for (const Updates* const each : registry().all) {
-    if (each->job_.process_ != job_.process_ || each->job_.generation_ != job_.generation_)
-      continue;
+  for (const Updates* const each : all_of_generation()) {
     for (const Chute* const chute : each->chutes_) {
       // Only a gather's questions have that reach.
       if (chute->reach_ == Reach::earlier) detail::digest_word(digest, chute->items_pulled());
@@ -170,12 +194,52 @@ std::uint64_t Updates::digest_of_unkept() const {
   return digest;
 }
 
+std::vector<const Updates*> Updates::all_of_generation() const {
+  const std::scoped_lock lock{registry().mutex};
+  std::vector<const Updates*> all = registry().all;
+  std::erase_if(all, [this](const Updates* each) { return each->owners_ != owners_; });
+  return all;
+}
+
+bool Updates::needs_same_owners() const {
+  if (owners_->are_settled) return true;
+  for (const Updates* const each : all_of_generation()) {
+    for (const Chute* const chute : each->chutes_) {
+      const detail::KeptPart* const part = chute->kept_part_;
+      if (part == nullptr || (each == this && !part->is_scratch)) continue;
+      if (part->follows_map && !part->is_as_made()) return true;
+    }
+  }
+  return false;
+}
+
+void Updates::follow_owners(const detail::SharedPartitionMap& map) {
+  owners_->map = map;
+  for (const Updates* const each : all_of_generation()) {
+    for (const Chute* const chute : each->chutes_) {
+      const detail::KeptPart* const part = chute->kept_part_;
+      if (part != nullptr && part->follows_map) part->follow(map);
+    }
+  }
+}
+
+void Updates::note_commit() const {
+  for (const Chute* const chute : chutes_) {
+    if (chute->at_commit_) chute->at_commit_();
+  }
+}
+
 bool Updates::is_in_phase() const {
   return owner_of_open_phase == this;
 }
 
 void Updates::require_admitted(const detail::ThreadGuard::Entry& entry) const {
   if (!entry) throw MisuseError(two_threads_message(job_));
+}
+
+void Updates::set_witness(detail::Witness* witness) {
+  witness_ = witness;
+  for (Chute* const chute : chutes_) chute->set_clearance(chute->clearance_);
 }
 
 void Updates::add(Chute& chute) {
@@ -223,7 +287,6 @@ void Updates::begin_phase_if_needed() {
 /// What one combiner lets go of may end up in another, which has already had its turn. That can go
 /// on for ever, as handlers can, so the others are served meanwhile and a failure ends it.
 void Updates::release_combiners() {
-  using Clock = std::chrono::steady_clock;
   // A turn in every round would look like a loop with nothing to do, and take naps.
   constexpr std::chrono::milliseconds turn_interval{1};
   Clock::time_point next_turn;

@@ -179,7 +179,7 @@ add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap LateHandshake
   FaultFromTheStart.test_a_limit_that_no_full_packet_meets
   FaultFromTheStart.test_a_limit_just_under_the_full_size)
 add_drivers(waiting healing Connection DeadPath SlowNetwork Start Third)
-add_drivers(waiting storms Split Descriptors)
+add_drivers(waiting storms Split LongRoundTrip Descriptors)
 add_drivers(waiting stalls KeptCall)
 add_drivers(light stalls Congestion.test_at_the_senders_host Congestion.test_at_the_receivers_host
   BadPort)
@@ -316,8 +316,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.OrAChangeToAValue
   Resuming.OrAWriteToScratchValuesThatCannotBeSaved
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
-  Resuming.SoIsOneThatWouldUndoFinishedSlices
-  Resuming.AndAPlainPhaseOnTopOfFinishedSlices)
+  Resuming.AWriteThatWouldUndoFinishedSlicesComesBeforeThem
+  Resuming.APlainPhaseGetsNothingOfFinishedSlices)
 add_scenarios(light SHAPES 3:3:1 SCENARIOS
   ChosenPhases.ARetrySkipsThePhaseThatIsCommitted ChosenPhases.ACallThatCanNeverRunIsRefused)
 add_scenarios(light SHAPES 5:5:1 SCENARIOS
@@ -391,6 +391,13 @@ add_scenarios(light SHAPES 3:2:2 SCENARIOS
   PlantedErrors.ALostUpdateFailsThePhase
   PlantedErrors.ADoubledUpdateFailsThePhase
   PlantedErrors.AnAlteredKeyFailsThePhase)
+add_scenarios(light SHAPES 3:3:1 SCENARIOS
+  CalmOrNot.AKeyHasOneOwnerInEveryUpdates
+  CalmOrNot.AlsoInOneThatWasFilledBeforeTheRestore
+  CalmOrNot.AMapThatIsGivenAnEmptyPartKeepsItsOwners
+  CalmOrNot.AnArrayTakesNoPartThatIsPlacedInAnotherWay
+  CalmOrNot.AnswersMustBeTakenBeforeTheCommit
+  CalmOrNot.ASliceCanNotFinishThePhase)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Accessors.AnyOperationSeesPackedListsThatItsPartWasGiven
   Accessors.AWalkOverPackedListsSeesWhatItsBodyHasChanged

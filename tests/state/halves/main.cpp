@@ -2,7 +2,7 @@
 // Rank 0 prints the result, and how many slices of that phase the last attempt has made.
 //
 // The last rank dies after a third of the slices, and in the next generation after two thirds, as
-// far as LOSSES says. With DOOMED, all die with it.
+// far as LOSSES says. With DOOMED, the survivors then die too. With TWO_JOBS, each tells the story.
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -100,6 +100,34 @@ class Attempt {
     report(total(seen.local()));
   }
 
+  /// The variant says where the slices send, and with "by-size" that they depend on the job's size.
+  void witnessed() {
+    relay::Array<Word> array{updates_, 50 * slices};
+    Map counts{updates_};
+    relay::HashMap<Word, Word, relay::Combining<relay::Add>> combined{updates_,
+                                                                      {.name = "combined"}};
+    relay::Mailbox<Word> mail{updates_, [&](Word key, relay::Rank) { counts.add(key, 1); }};
+    relay::State state{checkpoints_, updates_};
+    const Word shift = variant_.ends_with("by-size") ? job_.size() * 500 : 0;
+    resume(state, 0, [&](Word slice) {
+      relay::ThreadHandle handle{counts};
+      for (Word place = 0; place < 50; ++place) {
+        const Word key = (slice * 50 + place + shift) % (50 * slices);
+        if (variant_.starts_with("array")) array.add(key, 1);
+        if (variant_.starts_with("map")) counts.add(key, 1);
+        if (variant_.starts_with("combined")) combined.add(key, 1);
+        if (variant_.starts_with("mail")) mail.send(counts.owner(key), key);
+        if (variant_.starts_with("handle")) place == 0 ? counts.add(key, 1) : handle.add(key, 1);
+      }
+    });
+    Word once = 0;
+    const auto count = [&](Word /*key*/, Word value) { once += value == 1 ? 1 : 0; };
+    array.local().for_each(count);
+    counts.local().for_each(count);
+    combined.local().for_each(count);
+    report(sum(once));
+  }
+
   /// One later container is read and destroyed before the call, and the next is made.
   void stages() {
     relay::State state{checkpoints_, updates_};
@@ -129,11 +157,12 @@ class Attempt {
     report(10 * before + sum(left.local().size()));
   }
 
-  /// Another container is zeroed before each call, or updated after it.
+  /// Another container is zeroed before each call, or it or a value is changed after it.
   void beside() {
     Map counts{updates_};
     relay::Array<Word> other{updates_, 1};
-    relay::State state{checkpoints_, updates_};
+    Word turns = 0;
+    relay::State state{checkpoints_, updates_, turns};
     require(state.restore());
     const Word struck = variant_ == "before" ? 0 : 1;
     while (state.phase() < 2) {
@@ -145,6 +174,7 @@ class Attempt {
       };
       require(state.run_resumable(counts, Phase{state.phase()}, slices, call_closure, make));
       if (variant_ == "after") other.add(0, 1);
+      if (variant_ == "value-after") ++turns;
     }
     report(total(other.local()));
   }
@@ -170,6 +200,33 @@ class Attempt {
         require(state.run_resumable(counts, Phase{phase}, slices, call_closure, make));
     }
     report(total(other.local()) + attempts);
+  }
+
+  /// The same between a resumable call and a plain loop.
+  void between() {
+    relay::Array<Word> counts{updates_, 1};
+    Word turns = 0;
+    relay::State state{checkpoints_, updates_, turns};
+    require(state.run_resumable(
+        Phase{0}, slices, [](Word, auto& all) { all.add(0, 1); }, counts));
+    counts.local().for_each([](Word /*index*/, Word& count) { count *= 2; });
+    ++turns;
+    require(state.run(3, [&](Word phase) {
+      if (phase == 2) pass(slices);
+    }));
+    report(total(counts.local()) + turns);
+  }
+
+  void struck_off() {
+    relay::State state{checkpoints_, updates_};
+    require(state.restore());
+    relay::HashSet<Word> suspects{updates_};
+    suspects.insert(7);
+    require(state.keep_new_containers());
+    resume(state, 0, [&](Word slice) {
+      if (slice == 0) suspects.erase(7);
+    });
+    report(sum(suspects.local().size()));
   }
 
   void sets() {
@@ -217,10 +274,10 @@ class Attempt {
       require(updates_.finish());
       return report(gather.take_answers().front());
     }
-    if (variant_ == "plain") {
-      state.reset();
+    if (variant_.starts_with("plain")) {
+      if (variant_ == "plain") state.reset();
       for (Word slice = job_.rank(); slice < slices; slice += job_.size()) make(0, slice);
-      require(updates_.finish());
+      require(state ? state->commit() : updates_.finish());
     } else {
       const relay::Until end{variant_ == "one" ? 1U : 2U};
       require(state->run_resumable(end, slices, call_closure, make));
@@ -228,14 +285,16 @@ class Attempt {
     report(total(counts.local()));
   }
 
-  /// Its second commit changes nothing, and waits for the file that the variant names.
+  /// Its second commit changes nothing, and waits for the file VARIANT followed by the generation.
   void constant() {
     relay::Array<Word> table{updates_, 100 * keys};
     relay::State state{checkpoints_, updates_};
     require(state.run(2, [&](Word phase) {
       if (phase == 0) return table.local().fill([](Word index) { return index; });
       if (job_.rank() == 0) fmt::print("waiting\n");
-      while (!std::filesystem::exists(variant_)) ::usleep(10'000);
+      while (!std::filesystem::exists(variant_ + std::to_string(job_.generation())))
+        ::usleep(10'000);
+      pass(slices);
     }));
     report(total(table.local()));
   }
@@ -257,7 +316,7 @@ class Attempt {
   void pass(Word slice) {
     ++made_;
     const auto generation = static_cast<Word>(job_.generation());
-    const bool is_victim = job_.rank() + 1 == job_.size() || number_in("DOOMED") != 0;
+    const bool is_victim = job_.rank() + 1 == job_.size();
     if (is_victim && generation < number_in("LOSSES") && slice >= (generation + 1) * slices / 3)
       static_cast<void>(std::raise(SIGKILL));
   }
@@ -294,7 +353,8 @@ class Attempt {
   Word made_ = 0;
 };
 
-int run(const std::string& story, const std::string& variant) {
+int run(relay::Job& job, relay::Checkpoints& checkpoints, const std::string& story,
+        const std::string& variant) {
   const std::map<std::string, void (Attempt::*)()> stories{
       {"read", &Attempt::read},
       {"salt", &Attempt::salt},
@@ -306,11 +366,14 @@ int run(const std::string& story, const std::string& variant) {
       {"filter", &Attempt::filter},
       {"rounds", &Attempt::rounds},
       {"flaw", &Attempt::flaw},
+      {"between", &Attempt::between},
+      {"struck-off", &Attempt::struck_off},
+      {"witnessed", &Attempt::witnessed},
       {"constant", &Attempt::constant},
       {"repeated", &Attempt::repeated}};
-  relay::Job job = relay::Job::join();
-  relay::Checkpoints checkpoints;
   const auto failure = job.run_with_recovery([&](relay::Job& survivors) {
+    if (survivors.generation() > 0 && number_in("DOOMED") != 0)
+      static_cast<void>(std::raise(SIGKILL));
     try {
       (Attempt{survivors, checkpoints, variant}.*stories.at(story))();
       return Status::done;
@@ -327,7 +390,13 @@ int run(const std::string& story, const std::string& variant) {
 int main(int argc, char** argv) {
   static_cast<void>(std::setvbuf(stdout, nullptr, _IOLBF, 0));
   try {
-    return run(argv[1], argc > 2 ? argv[2] : "");
+    const std::string variant = argc > 2 ? argv[2] : "";
+    relay::Job job = relay::Job::join({.may_run_alone = true});
+    relay::Checkpoints checkpoints;
+    if (number_in("TWO_JOBS") == 0) return run(job, checkpoints, argv[1], variant);
+    relay::Job second = relay::Job::join({.may_run_alone = true});
+    relay::Checkpoints of_second;
+    return run(job, checkpoints, argv[1], variant) + run(second, of_second, argv[1], variant);
   } catch (const std::exception& error) {
     std::printf("threw: %s\n", error.what());
     return 2;

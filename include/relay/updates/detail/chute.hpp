@@ -8,6 +8,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "relay/conveyor_base.hpp"
@@ -57,11 +58,19 @@ class Chute : public ConveyorClient {
   /// was set aside among them.
   virtual void apply_held_back() {}
 
+  /// Whether what is sent now is the program's own doing in a witness slice.
+  bool is_witnessed() const {
+    return updates_.witness_ != nullptr && reach_ != Reach::earlier && !is_in_handler();
+  }
+
   /// Declares that its items may be merged while they are set aside.
   void allow_merging(const MergeRule& rule);
 
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
+
+  /// It is called whenever a State of its Updates has committed a phase.
+  void at_commit(std::function<void()> call) { at_commit_ = std::move(call); }
 
   /// See update_sum.hpp. It needs a Pass or an Entry.
   [[gnu::always_inline]] void add_to_update_sum(std::uint64_t terms) { update_sum_ += terms; }
@@ -116,6 +125,9 @@ class Chute : public ConveyorClient {
   /// These two need an Entry.
   void begin_phase_if_needed() { updates_.begin_phase_if_needed(); }
   void update_clearance();
+  /// For an item that is_witnessed(), with an Entry. If the first is true, it must not be sent.
+  bool does_witness_drop() const;
+  void show_to_witness(const std::function<std::uint64_t()>& digest);
   /// Ask between two deliveries, and stop delivering if so.
   bool should_yield() const { return updates_.should_handler_yield_; }
   /// Sends in any state. The program waits for room; a handler, which can't, uses the backlog.
@@ -249,6 +261,7 @@ class Chute : public ConveyorClient {
   /// Counts the chutes that were made before this one.
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
+  std::function<void()> at_commit_;
   std::vector<Holder*> holders_{&arrivals_};
   Status status_ = Status::done;
   /// What the last advance() was told.

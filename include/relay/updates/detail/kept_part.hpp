@@ -4,6 +4,7 @@
 // container, so any process of a job of any size can deal them out to their owners.
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -21,8 +22,8 @@
 #include "relay/updates/detail/list_shards.hpp"
 #include "relay/updates/detail/map_shards.hpp"
 #include "relay/updates/detail/stored_type.hpp"
-#include "relay/updates/detail/tally.hpp"
 #include "relay/updates/detail/update_record.hpp"
+#include "relay/updates/detail/value_digest.hpp"
 #include "relay/updates/options.hpp"
 
 namespace relay::detail {
@@ -44,6 +45,13 @@ struct KeptPart {
     if (sent_when_closed) [[unlikely]] {
       reject_use_of_closed_part();
     }
+  }
+
+  /// The program gets a reference to the part.
+  template <typename Value>
+  void lend() const {
+    require_open();
+    if constexpr (is_opaque<Value>) was_lent->store(true, std::memory_order_relaxed);
   }
 
   /// About what the sections of all its shards expand to. It is 0 only if it has no entry.
@@ -71,9 +79,11 @@ struct KeptPart {
   std::function<std::uint64_t()> slot_order = [] { return 0; };
   /// How many this process has.
   std::function<std::uint64_t()> entries = [] { return 0; };
-  /// The sum of a hash of each of those, with its key. Values that own memory which it can't look
-  /// into count as changed since the last call.
+  /// The sum of a hash of each of those, with its key. Opaque values count as changed since the
+  /// last call, once they have been lent.
   std::function<std::uint64_t()> digest;
+  /// Only for those.
+  std::shared_ptr<std::atomic<bool>> was_lent;
   /// No padding goes into that, so every copy of the values has the same.
   bool is_digest_exact = false;
   /// Whatever else happens to its entries leaves their meaning as it is.
@@ -106,11 +116,6 @@ using ShardsOf = std::conditional_t<
     IsArrayPart<Part>, ArrayShards<Part>,
     std::conditional_t<ListOfItems<typename Part::Value>, ListShards<Part>, MapShards<Part>>>;
 
-template <typename T>
-inline constexpr bool is_span = false;
-template <typename T>
-inline constexpr bool is_span<std::span<T>> = true;
-
 /// Lists that are packed stay so.
 template <typename Part>
 void for_each_saved(const Part& part, auto visit) {
@@ -118,46 +123,6 @@ void for_each_saved(const Part& part, auto visit) {
     part.for_each_list(visit);
   } else {
     part.for_each(visit);
-  }
-}
-
-/// The type at the bottom of any strings and vectors.
-template <typename Value>
-struct Innermost : std::type_identity<Value> {};
-template <Sequence Value>
-struct Innermost<Value> : Innermost<typename Value::value_type> {};
-
-template <typename Value>
-constexpr bool has_exact_digest();
-
-template <typename... Fields>
-constexpr bool have_exact_digests(TypeList<Fields...> /*types*/) {
-  return (has_exact_digest<Fields>() && ...);
-}
-
-template <typename Value>
-constexpr bool has_exact_digest() {
-  if constexpr (std::is_array_v<Value>) {
-    return has_exact_digest<std::remove_cv_t<std::remove_extent_t<Value>>>();
-  } else if constexpr (Sequence<Value> || is_optional<Value> || is_std_array<Value>) {
-    return has_exact_digest<std::remove_cv_t<typename Value::value_type>>();
-  } else if constexpr (ListsFields<Value> && !HasLayoutVersion<Value>) {
-    return has_known_fields<Value>() &&
-           have_exact_digests(decltype(FieldList::visit(std::declval<Value>(), TypesOfFields{})){});
-  } else {
-    return std::has_unique_object_representations_v<Value> || std::floating_point<Value>;
-  }
-}
-
-template <typename Value>
-void digest_saved(std::uint64_t& digest, const Value& value) {
-  if constexpr (Sequence<Value> || is_span<Value>) {
-    digest_word(digest, value.size());
-    for (const auto& element : value) digest_saved(digest, element);
-  } else if constexpr (has_known_fields<Value>()) {
-    digest_value(digest, value);
-  } else {
-    digest_bytes(digest, value);
   }
 }
 
@@ -186,9 +151,9 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.is_as_made = [&part] { return is_as_made(part); };
   using Value = typename Part::Value;
   kept.is_digest_exact = std::is_empty_v<Value> || has_exact_digest<Value>();
-  kept.digest = [&part, calls = std::uint64_t{0}]() mutable {
-    if (!std::is_trivially_copyable_v<typename Innermost<Value>::type> && part.size() > 0)
-      return hash_key(++calls);
+  if constexpr (is_opaque<Value>) kept.was_lent = std::make_shared<std::atomic<bool>>();
+  kept.digest = [&part, was_lent = kept.was_lent, calls = std::uint64_t{0}]() mutable {
+    if (was_lent) return *was_lent ? hash_key(++calls) : 0;
     std::uint64_t sum = 0;
     for_each_saved(part, [&](const auto& key, const auto&... value) {
       std::uint64_t digest = hash_key(key);
