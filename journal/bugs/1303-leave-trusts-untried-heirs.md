@@ -28,3 +28,5 @@ So is one with [another library or module](../1900-files-of-one-name-are-alike.m
 An independent check also got a total of 4,666 for 4,000, by editing a module before `--restart` replaced a rank. `python.test_builds` now has that case.
 
 **Narrowed again.** A newcomer [looks at the files that the job has loaded since its start](../1950-files-that-are-loaded-late.md).
+
+**Narrowed once more.** [Every commit compares what has been loaded](../2530-every-commit-compares-files.md), but misses a library that is opened and closed between two, as `known_bugs.1303-closed_plugin_is_not_compared` shows.

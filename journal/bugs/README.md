@@ -497,10 +497,56 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1953](1953-lent-blocks-pass-for-stalled.md) | A link that has lent blocks stops sending to a paused peer |
 | [2043](2043-a-leaver-bridges-for-a-leaver.md) | A leaver takes away the only path for another leaver's farewell |
 | [2003](2003-a-dead-route-has-small-packets.md) | An interface that is down passes for a network of small packets |
-| [2201](2201-the-only-bridge-is-drained.md) | The only bridge between the other hosts leaves (in part, open) |
+| [2201](2201-the-only-bridge-is-drained.md) | The only bridge between the other hosts leaves |
 | [2203](2203-late-sigterm-ends-with-143.md) | A SIGTERM just before the job's end gives the exit code 143 |
 | [2205](2205-a-drain-counts-as-a-regroup.md) | A drain counts as a regroup |
 | [2302](2302-a-starved-lone-process-is-not-replaced.md) | A host's only process is not replaced after a lack of memory (open) |
+| [2440](2440-misfits-dropped-beside-a-notice.md) | Beside any notice, newcomers that did not fit were dropped with the commit |
+| [2441](2441-replacement-wait-blocks-a-drain.md) | The wait for replacements kept hosts with notice from handing over |
+| [2442](2442-reset-keeps-launchers.md) | After a reset, launchers outstayed their job by the timeout |
+| [2445](2445-a-busy-agent-never-names.md) | Busy agents never told of a split, and their calls filled a slow link |
+| [2446](2446-bridges-are-removed.md) | The only bridge was evicted or drained |
+| [2447](2447-replacement-mixes-phases.md) | A replacement added its first phase to the others' second |
+| [2448](2448-misfit-replacement-ends-the-job.md) | A replacement whose calls did not fit ended the job |
+| [2501](2501-packed-lists-look-empty.md) | An operation saw empty lists in a part that came from a `KeyedLists` |
+| [2502](2502-list-walk-is-stale.md) | `for_each_list` gave lists from before its body's changes |
+| [2503](2503-update-here-beside-thread-handles.md) | A handler's `update_here` did not show beside thread handles |
+| [2504](2504-update-here-after-an-iteration.md) | `update_here` from an iteration stayed invisible after it |
+| [2505](2505-misplaced-key-erased-unseen.md) | A key of another process went unnoticed if it was erased in the phase |
+| [2506](2506-threads-in-erasures-and-constructors.md) | Threads that overlapped in an erasure or a constructor went unnoticed |
+| [2507](2507-python-bool-starts-as-255.md) | In Python, a `bool` with `"min"` started as 255 |
+| [2508](2508-python-batch-half-applied.md) | A batch with one bad index was half applied |
+| [2509](2509-results-misread-disjoint-sets.md) | `Results` gave the inner array of a `DisjointSets` |
+| [2510](2510-results-read-an-older-job.md) | `Results` chose an unnamed commit over a newer one with a name |
+| [2511](2511-open-as-checked-nothing.md) | `open_as` checked nothing for an `optional` or a `variant` |
+| [2512](2512-a-part-brought-its-placement.md) | An assigned part brought its own placement along |
+| [2513](2513-answers-beyond-a-commit.md) | A gather's answers were missing after a loss, if they were taken after a commit |
+| [2514](2514-two-updates-had-other-owners.md) | After a loss, a key had other owners in a second `Updates` |
+| [2515](2515-finish-in-a-slice.md) | `finish()` inside a slice hung the job |
+| [2516](2516-threads-of-make-hang.md) | In Python, a call from a thread that `make` waited for hung the job |
+| [2540](2540-statics-destroyed-before-the-last-call.md) | Relay used its own statics after they were destroyed |
+| [2541](2541-openssl-shut-down-too-early.md) | OpenSSL shut itself down before the program's last call |
+| [2542](2542-late-key-mixes-a-commit.md) | A key that was named in mid-job gave commits that nothing could open |
+| [2543](2543-empty-flag-turns-encryption-off.md) | `--key-file ""` turned encryption off in silence |
+| [2544](2544-openssl-cnf-stops-jobs.md) | A host's `openssl.cnf` failed every job with a key |
+| [2545](2545-files-that-were-not-compared.md) | Two builds formed one job, in five ways |
+| [2546](2546-slices-repeat-a-file.md) | `ReadSlices` gave the same reads twice |
+| [2547](2547-moved-bam-shares-a-position.md) | Threads shared one position in a BAM file that had moved |
+| [2548](2548-node-added-by-two-processes.md) | `Paths` took a node from two processes |
+| [2549](2549-refused-kmer-takes-the-directory.md) | A `relay-kmer` that was refused still ended the run that had the checkpoint |
+| [2550](2550-assembler-overwrites-reads.md) | The example assembler overwrote reads that were named first |
+| [2551](2551-one-readers-trouble-aborts-all.md) | One process's trouble in `for_each_read` aborted the job |
+| [2552](2552-unwrapped-fasta-is-quadratic.md) | A chromosome on one line took quadratic time |
+| [2553](2553-rendezvous-deaf-on-ipv6.md) | A rendezvous whose name had both kinds of address listened only on IPv4 |
+| [2554](2554-rerun-overlooks-paused-hosts.md) | A rerun overlooked added hosts that were paused |
+| [2555](2555-joiner-ignores-the-jobs-waits.md) | A host that joined did not take the job's waits |
+| [2556](2556-convey-lack-aborts-all.md) | One process's lack of memory in an elastic `convey_t` aborted the job |
+| [2557](2557-orphans-of-a-killed-rank.md) | The workers of a killed rank failed a job that had recovered |
+| [2558](2558-reader-sets-ref-path.md) | `ReadSlices` set `REF_PATH` for the whole program |
+| [2570](2570-a-resumable-call-runs-twice.md) | A resumable call runs again after its own commit |
+| [2571](2571-a-second-stage-never-runs.md) | A second stage with the same end never runs |
+| [2572](2572-a-captured-total-is-short.md) | A total that slices keep in a captured variable is short after a loss |
+| [2573](2573-python-slices-values-are-dropped.md) | What Python's slices write to the values is left out of the commit |
 | [2600](2600-few-descriptors-hang-the-job.md) | A process with few descriptors left hangs the job after a regroup (open) |
 | [2601](2601-many-slices-crawl.md) | A phase of millions of slices crawls once one process lags (open) |
 | [2603](2603-notice-fails-the-last-collective.md) | A notice fails a collective that follows `run_with_recovery` (open) |
@@ -524,3 +570,9 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2627](2627-resume-any-overlooks-an-unnamed-commit.md) | With a new name, `--resume=any` starts afresh beside an unnamed commit (open) |
 | [2628](2628-resume-passes-a-mistyped-name.md) | `--resume=N` lets a job with a mistyped name start afresh (open) |
 | [2629](2629-inspect-misses-files.md) | `relay inspect` names only the first bad file of a part (open) |
+| [2630](2630-argument-comes-from-a-later-state.md) | A retry computes a call's arguments from what the call has changed (open) |
+| [2631](2631-value-changed-after-a-call-is-lost.md) | A value that is changed after a call is lost in a loop over `phase()` (open) |
+| [2632](2632-crash-at-the-only-bridge.md) | A crash at the only bridge parts the other hosts (open) |
+| [2633](2633-bridge-of-a-fresh-cut-is-evicted.md) | The only bridge is removed just after the paths have died (open) |
+| [2634](2634-aborted-program-takes-the-directory.md) | A run that only restores takes the directory from a running job (open) |
+| [2635](2635-two-jobs-share-the-rule-for-names.md) | A process in two jobs can't give each an unnamed `Checkpoints` (open) |

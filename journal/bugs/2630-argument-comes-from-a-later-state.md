@@ -1,0 +1,11 @@
+# Bug 2630: a retry computes a call's arguments from what the call has changed
+
+**Found by** a model that tested the mends of resumable phases.
+
+**How it shows.** An argument of `run_resumable(Until{...})` that is computed from containers which that call changes can differ after a loss in its second or a later round. The answer is then wrong.
+One kill gave 1210, where a calm run gives 210, with exit code 0.
+
+**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+The start is kept for a phase, and not for a call, so the retry sees the first round's commit. A digest of the plain arguments could be committed with each round, and a retry with another refused.
+
+**Case.** `tests/known_bugs/state/argument_comes_from_a_later_state.sh`.
