@@ -3,7 +3,7 @@
 # two MPI jobs, and has one for each.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/../launcher/common.bash"
-pkg-config --exists ompi-cxx || verdict 2 "it needs Open MPI"
+{ pkg-config --exists ompi-cxx && command -v mpirun.openmpi; } || verdict 2 "it needs Open MPI"
 compile "relay ompi-cxx" <<'END'
 #include <relay/mpi.hpp>
 #include <relay/relay.hpp>
@@ -26,7 +26,7 @@ int main() {
   MPI_Finalize();
 }
 END
-timeout -s KILL 60 mpirun --allow-run-as-root --oversubscribe --bind-to none -n 2 ./case 2>&1 | tee out
+timeout -s KILL 60 mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none -n 2 ./case 2>&1 | tee out
 (($(grep -cx "done" out) == 4)) && verdict 0 "OK: both jobs committed"
 grep -q 'more than one Checkpoints' out || verdict 2 "the job failed for another reason"
 verdict 1 "BUG: a job with one Checkpoints is refused for having more"
