@@ -60,7 +60,7 @@ std::optional<std::string> Drain::objection_as_a_bridge(const std::set<AgentId>&
     const Report& report = known.reports[agent];
     if (companions.contains(context_.electorate().id_of(agent))) {
       leavers.insert(agent);
-    } else if (!report.has_notice && !report.news.is_only_of_leavers()) {
+    } else if (!report.has_notice && !report.news.ends_the_job()) {
       staying.insert(agent);
     }
     if (membership.status_of(agent).is_late) late.insert(agent);

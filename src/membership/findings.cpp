@@ -38,6 +38,9 @@ void Findings::merge(std::span<const int> authors, const Report& report, Duratio
   const auto shared = std::make_shared<const Report>(report);
   for (const int author : authors) {
     if (report.unreachable != reports[author].unreachable) evidence_at = now;
+    // Paths that have just died are found one by one, and a removal must be judged by them all.
+    if (!requesting.empty() && !reports[author].detoured.includes(report.detoured))
+      evidence_at = now;
     if (report.requests != reports[author].requests) {
       evidence_at = now;
       requesting.erase(author);

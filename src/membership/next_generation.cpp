@@ -36,8 +36,9 @@ AgentSet stranded_by_the_hand_over(const Findings& known, const Succession& succ
   for (const int agent : (known.staying - known.to_remove).ranks()) {
     if (succession.lost.includes(known.electorate.ranks_of(agent))) continue;
     const Report& report = known.report_of(agent);
-    const bool is_leaving = report.has_notice || report.news.is_only_of_leavers();
-    (is_leaving && !report.may_stay ? leavers : staying).insert(agent);
+    // Processes that have asked to hand over for a notice stay if that has been called off.
+    const bool must_go = (report.has_notice && !report.may_stay) || report.news.ends_the_job();
+    (must_go ? leavers : staying).insert(agent);
   }
   return leavers.empty() ? AgentSet{} : hosts_to_take_along(leavers, staying, known);
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "membership/detector/timing.hpp"
+
 namespace relay::detector {
 
 void Outbound::open(std::unique_ptr<Connection> connection, Time now) {
@@ -59,8 +61,8 @@ std::optional<Time> Outbound::collect_acknowledgements(Time now) {
 }
 
 void Outbound::discount(Duration pause, Time now) {
-  if (std::exchange(may_be_unsent_, false) && unacknowledged_since_ <= now - pause)
-    unacknowledged_since_ += pause;
+  const bool counts = std::exchange(may_be_unsent_, false) || pause < own_pause;
+  if (counts && unacknowledged_since_ <= now - pause) unacknowledged_since_ += pause;
 }
 
 }  // namespace relay::detector

@@ -140,7 +140,10 @@ void Detour::judge(const PeerStatus& direct, DirectPaths& paths, Search& search,
 
 bool Detour::is_needless(const PeerStatus& direct, const detector::Timing& timing, Time now) const {
   if (direct.is_gone) return true;
-  if (is_troubled(direct) || direct.answered_at < answered_at_) return false;
+  if (is_troubled(direct)) return false;
+  // In an idle job the third's answers are always the newer, since its pings wait for no probe.
+  const bool has_long_worked = direct.answered_at >= troubled_at_ + timing.keepalive;
+  if (direct.answered_at < answered_at_ && !has_long_worked) return false;
   // A bad path may seem sound for a moment, such as after each new call or a pause of this agent.
   return worked_at_.empty() ||
          (now >= troubled_at_ + timing.keepalive && (!route_ || direct.is_told));

@@ -67,6 +67,18 @@ TEST_F(Bridges, TheMiddleOfAStarLeavesOneHost) {
   EXPECT_EQ(taken_along_by(set_of({4})), set_of({1, 2, 3}));
 }
 
+TEST_F(Bridges, OneWhoseDrainIsCalledOffInTheRegroupTakesNobodyAlong) {
+  for (const int end : {2, 3}) cut(end, set_of({0, 1}));
+  known.assessment.emplace();
+  const int bridge = 4;
+  const auto taken_along = [&](std::uint64_t version, const RegroupNews& news) {
+    known.merge({&bridge, 1}, {.version = version, .news = news}, 30s, Time{});
+    return draw_succession(known, {}, {}, /*is_minority=*/false).taken_along;
+  };
+  EXPECT_EQ(taken_along(1, {.asks_for_hand_over = true, .has_notice = true}), AgentSet{});
+  EXPECT_EQ(taken_along(2, {.asks_for_hand_over = true}), set_of({2, 3}));
+}
+
 class AgentBesideDeadPaths : public AgentAmongPeers {
  protected:
   AgentBesideDeadPaths() { ledger.header().recovery.has_checkpoints = true; }

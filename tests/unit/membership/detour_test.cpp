@@ -133,6 +133,18 @@ TEST_F(Detours, APathThatTakesCallsAndNoDataGetsARouteBeforeItsTimeout) {
   EXPECT_FALSE(out[third]->all<RelayRequest>().empty());
 }
 
+TEST_F(Detours, ARouteEndsOnceItsPathHasHealedThoughTheThirdsAnswersAreNewer) {
+  sightings = {{third, reached()}};
+  is_path_dead = true;
+  run_for(timeout);
+  ASSERT_TRUE(mesh.is_detoured(peer));
+  for (const Time end = now + 2 * timeout; now < end; run_for(10ms)) {
+    in[peer]->answered_at = now - 600ms;
+    out[peer]->acknowledge();
+  }
+  EXPECT_FALSE(mesh.is_detoured(peer));
+}
+
 TEST_F(Detours, EverythingIsRepeatedOnEachNewRoute) {
   sightings = {{third, reached()}, {fourth, {peer}}};
   is_path_dead = true;
