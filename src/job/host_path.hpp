@@ -45,6 +45,8 @@ class HostPath {
   void note_answer(AgentId third, Time asked_at, Time now);
   /// Whether it has lately answered one that was asked after `since`.
   bool answers(Time since, Time now) const;
+  /// How long its answers have lately taken, on a path that is slow or congested.
+  Duration usual_delay(Time now) const;
   CallBudget::Prospect prospect(Time since, Time now) const;
 
   void note_healed(Time now);
@@ -65,6 +67,9 @@ class HostPath {
   void note_failure(const AgentAddress& third, Time now);
   /// It is paused or has no room, and so must be tried again before anybody is reported.
   void owe(const AgentAddress& third) { owed_.insert(third.id); }
+  void note_crowding(Time now) { shared_.crowded_at = now; }
+  /// Whether its detours have lately had to take turns, so that any may end without a fault.
+  bool is_crowded(Time now) const { return now < shared_.crowded_at.load() + timeout_; }
   /// Whether the leads and enough others have failed since then, and none is owed.
   bool is_exhausted(Time since, Time now) const;
   bool awaits_a_paused_third() const;
@@ -97,6 +102,7 @@ class HostPath {
   std::optional<Time> asked_at_;
   Time answered_at_{};
   AgentId agents_third_ = 0;
+  Duration usual_delay_{};
 
   /// Gives the thirds an order that has nothing to do with their numbers or their racks.
   std::uint64_t salt_ = random_number();

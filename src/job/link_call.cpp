@@ -8,6 +8,7 @@
 namespace relay {
 namespace {
 
+constexpr Duration look_interval = 100ms;
 /// A longer gap between two looks was this process's own pause, in which it tried nothing.
 constexpr Duration longest_gap = 500ms;
 constexpr Duration time_for_a_last_attempt = 1s;
@@ -54,12 +55,13 @@ std::optional<Dialer::Answer> LinkCall::step(Time now) {
   // The peer has heard this call, or is a neighbour, to which there is no path to lose.
   if (dialer_.take_ending() == Attempt::Stage::put_off || (is_local_ && dialer_.is_held()))
     restart_clock(now);
-  if (unjudged_ >= query_interval() && !asked_at_) {
+  if (!asked_at_ && unjudged_ >= query_interval() && unjudged_ >= rest_on_a_slow_path(now)) {
     asked_at_ = now;
     for_agent_.emplace_back(QueueQuery{peer_});
   }
   report(now);
-  switchboard_.wake_by(is_local_ ? now + longest_gap / 2 : Switchboard::next_look(now));
+  switchboard_.wake_by(is_local_ || is_host_silent(now) ? Switchboard::next_look(now)
+                                                        : now + look_interval);
   return std::nullopt;
 }
 
@@ -67,6 +69,16 @@ void LinkCall::restart_clock(Time now) {
   counted_ = unjudged_ = unheld_ = refused_ = 0s;
   last_look_ = now;
   dialer_.end_last_try();
+}
+
+bool LinkCall::is_host_silent(Time now) const {
+  return asked_at_ && now >= *asked_at_ + shortest_pause;
+}
+
+/// Every host may be asking about the same slow one, and the questions share its link.
+Duration LinkCall::rest_on_a_slow_path(Time now) const {
+  const Duration delay = dialer_.usual_delay(now);
+  return delay < longest_query_interval ? 0s : std::min(4 * delay, timeout() / 4);
 }
 
 Duration LinkCall::query_interval() const {
@@ -103,7 +115,12 @@ void LinkCall::count_time(const QueueState& state, Time now) {
   }
   explained_ = 0s;
   if (has_stood_still) dialer_.distrust(now);
-  if (span <= 2 * query_interval() + shortest_pause) {
+  const Duration usual_span = 2 * query_interval() + shortest_pause;
+  // A path may be so slow that no answer is prompt. A call on it is held long before the timeout.
+  const bool is_only_slow =
+      !progress && !has_met_a_full_queue_ &&
+      span <= usual_span + rest_on_a_slow_path(now) + dialer_.usual_delay(now);
+  if (span <= usual_span || is_only_slow) {
     counted_ += span;
   } else if (!progress) {
     // The agent was paused, perhaps with its whole host, whose queue may only just have emptied.
@@ -127,8 +144,8 @@ void LinkCall::report(Time now) {
     for_agent_.emplace_back(DeadLink{peer_, /*is_refused=*/true});
   }
   // It matters only once the job has halted, and only of a host that answers.
-  const bool is_host_silent = asked_at_ && now >= *asked_at_ + shortest_pause;
-  if (now >= next_mention_ && (!is_host_silent || generation_.ledger.is_halted()) && is_overdue()) {
+  if (now >= next_mention_ && (!is_host_silent(now) || generation_.ledger.is_halted()) &&
+      is_overdue()) {
     next_mention_ = now + time_to_answer;
     for_agent_.emplace_back(UnansweredCall{peer_});
   }

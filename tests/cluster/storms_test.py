@@ -7,25 +7,28 @@ import time
 import unittest
 
 import programs
-from healing_test import Hosts, address_of
-from jam_test import enter_own_network
+from healing_test import TIMEOUT_S, Hosts, address_of
+from jam_test import enter_own_network, paused
+from slow_switch import SlowSwitch
 
 # As in src/job/call_budget.hpp, at the default timeout.
 BURST = 32
 CALLS_A_SECOND = 64 / 30
 
 
-class Split(Hosts):
-    def count_calls(self, host):
+class Calls(Hosts):
+    def count_calls(self, host, match="tcp flags == syn"):
         """From now on. A call that the kernel repeats keeps its port, and so counts once."""
         self.on(host, 'nft add set ip faults ports "{ type inet_service . ipv4_addr; flags dynamic;'
                       ' }" && nft add chain ip faults departures "{ type filter hook output '
-                      'priority 0; }" && nft add rule ip faults departures tcp flags == syn '
+                      f'priority 0; }}" && nft add rule ip faults departures {match} '
                       '"add @ports { tcp sport . ip daddr }"')
 
     def calls(self, host):
         return set(re.findall(r"(\d+) \. ([\d.]+)", self.on(host, "nft list set ip faults ports")))
 
+
+class Split(Calls):
     def test_calls_keep_to_the_budget_and_a_long_cut_only_delays(self):
         hosts, cut_s = 10, 20
         near, far = range(hosts // 2), range(hosts // 2, hosts)
@@ -45,6 +48,36 @@ class Split(Hosts):
         self.assert_finishes()
 
 
+class LongRoundTrip(Calls):
+    def setUp(self):
+        if not os.access("/dev/net/tun", os.W_OK):
+            programs.skip_case(self, "this needs /dev/net/tun")
+        self.switch = SlowSwitch(round_trip_s=0)
+        self.boot(2, self.switch)
+        self.addCleanup(self.switch.close)
+        self.switch.start()
+        self.join(timeout_s=8)
+        self.port = re.search(rf":(\d+) .*pid={self.pids[1]},", self.on(1, "ss -tlnpH"))[1]
+
+    def test_a_process_that_can_not_be_called_is_reported_all_the_same(self):
+        self.drop(1, f"tcp dport {self.port}")
+        self.switch.delay_s = 0.9
+        self.load.order("start")
+        programs.wait_until(lambda: not programs.is_alive(self.pids[0]), "the call is given up")
+        self.switch.delay_s = 0
+        result = programs.finish(self.launchers[0])
+        self.assertIn("could not be called", result.stdout + result.stderr)
+
+    def test_a_call_is_not_put_off_for_it(self):
+        self.count_calls(0, f"tcp dport {self.port} meta length gt 100")
+        self.switch.delay_s = 0.6
+        self.connect()
+        self.switch.delay_s = 0
+        # There are two links, and each that was put off would take three calls.
+        self.assertLessEqual(len(self.calls(0)), 3)
+        self.assert_finishes()
+
+
 class Descriptors(Hosts):
     def test_a_third_that_has_too_few_lets_its_detours_take_turns(self):
         self.boot(3)
@@ -53,6 +86,9 @@ class Descriptors(Hosts):
         resource.prlimit(self.launchers[2].pid, resource.RLIMIT_NOFILE, (160, 160))
         self.cut(0, 1)
         self.wait_for_detours(2, [(0, 1)])
+        # A call that waits for a paused process loses its turn too.
+        with paused(self.pids[6:12]):
+            time.sleep(3 * TIMEOUT_S)
         results = self.assert_finishes()
         self.assertRegex(results[2].stderr, r"h2 has descriptors for only 20 detours.*ulimit")
 
