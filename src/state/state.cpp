@@ -78,7 +78,7 @@ Status State::restore() {
   }
   // This one could then commit for it. A body that a loss has cut short is over, though.
   const State* const older = store_.state;
-  if (older != nullptr && (older->is_in_body_ || older->is_in_slice_) &&
+  if (older != nullptr && (older->is_in_body_ || older->updates_.is_in_slice_) &&
       store_.restored_in == updates_.job().generation())
     return refuse_in_body("restore of another State on the same Checkpoints");
   store_.state = this;
@@ -91,12 +91,13 @@ Status State::restore() {
 
 Status State::keep_new_containers() {
   require_restore("keep_new_containers");
-  if (is_in_slice_) throw MisuseError("keep_new_containers: call this before run_resumable");
+  if (updates_.is_in_slice_)
+    throw MisuseError("keep_new_containers: call this before run_resumable");
   return finish_phase_and([this] { keeper_->keep_new_containers(); });
 }
 
 Status State::commit() {
-  return commit_by("commit", [this] { keeper_->commit(); });
+  return commit_by("commit", [this] { keeper_->commit(/*ends_a_body=*/false); });
 }
 
 std::uint64_t State::phase() const {
@@ -125,11 +126,12 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
   // A plain loop may follow the program's own commits, to tell the job that none is left.
   const bool counts_commits = is_resumable && !has_failed_ && phase() > restored_phases_;
   const std::uint64_t reached = std::max(end_of_calls_, counts_commits ? phase() : 0);
-  if (end == 0 || (end > reached && !is_resumable)) return Status::done;
+  if (end == 0) return Status::done;
   if (end > reached) {
-    keeper_->note_call(end);
-    if (has_failed_ || phase() > restored_phases_ || phase() == 0) return Status::done;
-    return finish_phase_and([&] { keeper_->undo_what_was_repeated(end, end_of_calls_ == 0); });
+    const state::Call begun{end, is_resumable};
+    keeper_->note_call(begun);
+    if (!may_repeat_work()) return Status::done;
+    return finish_phase_and([&] { keeper_->undo_what_was_repeated(begun, end_of_calls_ == 0); });
   }
   return finish_phase_and([&] {
     throw MisuseError(
@@ -138,6 +140,10 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
                ". Phases count on from call to call, so one more is phase ", reached,
                ", with the end ", reached + 1, ". Leave out a call that is to run none"));
   });
+}
+
+bool State::may_repeat_work() const {
+  return !has_failed_ && phase() > 0 && phase() == restored_phases_;
 }
 
 Status State::repeat_until(std::uint64_t end, const PhaseRunner& run_phase) {
@@ -160,7 +166,7 @@ void State::begin_body() {
 
 Status State::end_body() {
   is_in_body_ = false;
-  return commit();
+  return commit_by("commit", [this] { keeper_->commit(/*ends_a_body=*/true); });
 }
 
 Status State::run_chosen(Phase chosen, const PhaseRunner& run_phase) {
@@ -185,16 +191,16 @@ Status State::run_chosen(Until chosen, const PhaseRunner& run_phase) {
 Status State::run_feed(const detail::Feed& feed) {
   detail::Feed guarded = feed;
   guarded.make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
-    is_in_slice_ = true;
+    updates_.is_in_slice_ = true;
     try {
       feed.make_slice(slice, attempts);
     } catch (const detail::SliceBrake::Stop&) {
       // The phase has failed, as finish() will say.
     } catch (...) {
-      is_in_slice_ = false;
+      updates_.is_in_slice_ = false;
       throw;
     }
-    is_in_slice_ = false;
+    updates_.is_in_slice_ = false;
   };
   return commit_by("run_resumable", [&] { keeper_->run_feed(guarded); });
 }
@@ -222,7 +228,7 @@ const std::atomic<bool>& State::halt_flag() const {
 /// Not all processes need have a slice, so this must not wait for them. The exception ends the
 /// slice, and so aborts the job.
 void State::require_no_slice(const char* call) const {
-  if (!is_in_slice_) return;
+  if (!updates_.is_in_slice_) return;
   throw MisuseError(concat(call,
                            ": make of run_resumable can't make its own commit, since a restore "
                            "would skip the other slices. That call commits by itself"));

@@ -143,6 +143,8 @@ class State {
   /// Restores if need be, for a call that runs no phase from `end` on. Refuses one that can never
   /// run any.
   Status begin_call(const char* call, std::uint64_t end, bool is_resumable);
+  /// It has restored some phases, and has committed none since.
+  bool may_repeat_work() const;
   Status repeat_until(std::uint64_t end, const PhaseRunner& run_phase);
   Status commit_by(const char* call, const std::function<void()>& step);
   Status run_feed(const detail::Feed& feed);
@@ -159,7 +161,6 @@ class State {
   /// The phases below this belong to earlier calls, whether those ran or skipped them.
   std::uint64_t end_of_calls_ = 0;
   bool is_in_body_ = false;
-  bool is_in_slice_ = false;
   bool was_restored_ = false;
   bool has_failed_ = false;
 };
