@@ -17,7 +17,7 @@ using detail::put_all;
 using detail::Reader;
 
 constexpr std::string_view format_words = "Relay commit, format ";
-/// In a piece's container. A release that would mistake the piece thus refuses it.
+/// In a piece's container.
 constexpr std::uint64_t mark_of_slices = std::uint64_t{1} << 63;
 
 Bytes first_line(int format) {
@@ -181,7 +181,7 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
   for (const LaterContainer& later : manifest.later) put_all(body, later.is_restored);
   for (const Piece& piece : manifest.pieces)
     put_all(body, piece.contents.entries, piece.contents.digest);
-  return first_line(current_format) + detail::encode(checksum_of(body)) + body;
+  return first_line(half_done.has_start ? 6 : 5) + detail::encode(checksum_of(body)) + body;
 }
 
 std::optional<int> format_of_manifest_file(std::string_view bytes) {

@@ -9,10 +9,12 @@
 //             then the names of the values, and then that of the Checkpoints.
 //   Format 5  A half-done phase has its finished slices, and attempts only if it had them before.
 //             The names of the containers may follow, and then the containers that were made
-//             after a restore. A release that does not know of those refuses their number. Then may
-//             follow what a half-done phase has of its start, and each piece's Fingerprint.
+//             after a restore. A release that does not know of those refuses their number. Then
+//             may follow the call that made it, its witness, and each piece's Fingerprint.
+//   Format 6  The same, for a half-done phase that has its start beside its slices.
 //
-// Only format 5 is written. tests/state/formats/ has a directory of each, which must always open.
+// Any other commit is written in format 5. tests/state/formats/ has a directory of each, which must
+// always open.
 #pragma once
 
 #include <cstdint>
@@ -27,7 +29,7 @@
 
 namespace relay::state {
 
-inline constexpr int current_format = 5;
+inline constexpr int current_format = 6;
 
 /// Where a shard is in one of its origin's files.
 struct Extent {

@@ -55,6 +55,12 @@ class SeesTheStart(HalfTest):
     def test_a_change_that_changes_nothing_at_the_start(self):
         self.assert_gives("beside before", SLICES, LOSSES=2, most_made=SLICES // 2)
 
+    def test_so_does_a_directory_that_format_6_first_wrote(self):
+        folder = unpack(self, 6, "half")
+        for story, expected in [("read few", 40000 + 301 * SLICES), ("stages", 1000 * SLICES)]:
+            flags = ["--checkpoint-dir", folder / story.split()[0], "--resume"]
+            self.assert_gives(story, expected, flags=flags, most_made=SLICES - 10)
+
 
 class StartsAgain(HalfTest):
     def test_with_other_values(self):

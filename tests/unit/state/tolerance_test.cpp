@@ -9,6 +9,8 @@
 #include <map>
 #include <random>
 #include <set>
+#include <string>
+#include <utility>
 
 #include "state/commit_places.hpp"
 #include "state/repair_plan.hpp"
@@ -296,7 +298,9 @@ TEST_F(ToleranceTest, HoldsForAThousandNodesThatHaveLostARack) {
 
 TEST_F(ToleranceTest, TwentyNodesOf256SeldomTakeACommit) {
   const ModelJob job{256, [](int /*host*/) { return 1; }};
-  EXPECT_LT(share_of_fatal_draws(job.units(), 256, 20, 1000), 0.09);
+  const double share = share_of_fatal_draws(job.units(), 256, 20, 1000);
+  RecordProperty("share", std::to_string(share));
+  EXPECT_LT(share, 0.09);
 }
 
 }  // namespace
