@@ -7,6 +7,9 @@ import relay
 from harness import run_alone, run_cleanly
 from stored_formats import unpack
 
+# The programs below run from their source, with the names of harness.PRELUDE.
+# flake8: noqa: F821
+
 
 class Starts(unittest.TestCase):
     def test_each_is_neutral_to_the_bit_in_a_part_a_gather_and_a_commit(self):
@@ -37,8 +40,10 @@ class Starts(unittest.TestCase):
                         cases.append((name, start * (dtype.itemsize // number.itemsize), array,
                                       relay.Gather(updates, table, memory_bytes=1 << 20)))
             for _ in relay.State(checkpoints, updates).phases(1):
-                for *_, gather in cases:
-                    gather.ask([5])
+                pass
+            for *_, gather in cases:
+                gather.ask([5])
+            updates.finish()
             results = relay.Results(folder / "saved")
             return [name for name, start, array, gather in cases
                     if {array.local.tobytes(), gather.take_answers().values.tobytes(),
