@@ -63,7 +63,8 @@ class Slices(unittest.TestCase):
         self.assertTrue(results[0].stdout == results[1].stdout)
 
     def test_a_line_may_span_many_slices(self):
-        reads = ["".join(random.Random(size).choices("ACGT", k=size)) for size in (2_500_000, 9, 600_000)]
+        reads = ["".join(random.Random(size).choices("ACGT", k=size))
+                 for size in (2_500_000, 9, 600_000)]
         text = fasta(reads, width=10**9)
         self.check(self.attempt({"a.fa": text}, 500), reads, 2)
         self.check(self.attempt({"a.gz": gzip.compress(text, 1)}, 1), reads, 2)
@@ -74,21 +75,24 @@ class Slices(unittest.TestCase):
     def test_gzip_that_cannot_be_entered_is_one_slice(self):
         self.check(self.attempt({"a.gz": gzip.compress(fastq(self.many), 0)}, 1), self.many, 1)
 
-    def check_bam(self, processes=3, **variables):
+    def check_alignments(self, kind, least_slices, processes=3, **variables):
         if not shutil.which("samtools"):
             programs.skip_case(self, "needs samtools")
-        bam = subprocess.run(["samtools", "import", "-0", "-", "-O", "bam"], check=True,
-                             input=fastq(self.many), capture_output=True).stdout
-        result = self.attempt({"a.bam": bam}, 1, processes, **variables)
+        file = subprocess.run(["samtools", "import", "-0", "-", "-O", kind], check=True,
+                              input=fastq(self.many), capture_output=True).stdout
+        result = self.attempt({f"a.{kind}": file}, 1, processes, **variables)
         if "need a build with htslib" in result.stderr:
             programs.skip_case(self, "needs htslib")
-        self.check(result, self.many, 4)
+        self.check(result, self.many, least_slices)
 
     def test_bam_is_cut(self):
-        self.check_bam()
+        self.check_alignments("bam", 4)
+
+    def test_cram_leaves_the_programs_environment_as_it_was(self):
+        self.check_alignments("cram", 1, REF_PATH="", AFTER_OPEN='test -z "$REF_PATH"')
 
     def test_two_slices_of_bam_that_has_moved_can_be_read_at_once(self):
-        self.check_bam(1, AFTER_OPEN="mv a.bam b.bam", NESTED="1")
+        self.check_alignments("bam", 4, 1, AFTER_OPEN="mv a.bam b.bam", NESTED="1")
 
     def test_the_same_reads_twice_are_refused_unless_that_is_meant(self):
         few = self.many[:500]
@@ -130,6 +134,11 @@ class Slices(unittest.TestCase):
         self.assertIn("cannot open a.gz", result.stderr)
         self.assertEqual(len(result.stdout.splitlines()), 1 + len(self.many))
 
+    def test_so_does_a_process_that_is_refused_a_descriptor(self):
+        result = self.attempt({"a.fa": b">0\nACGT\n"}, 5000, IN_A_STATE="1", NO_DESCRIPTORS="1")
+        self.assertIn("Too many open files", result.stderr)
+        self.assertEqual(result.stdout.splitlines()[1:], ["0 0 ACGT"], result.stderr)
+
     def test_so_does_one_whose_copy_differs_only_in_the_middle(self):
         text = fastq(self.many[:500])
         for host in "012":
@@ -155,7 +164,8 @@ class Paths(unittest.TestCase):
     def test_a_node_that_is_added_twice_fails_the_job(self):
         for how in ["twice", "shared"]:
             result = programs.run([*programs.launcher(2), programs.program("random-paths"), how])
-            self.assertEqual(result.stderr.count("node 7 was added to Paths twice"), 2, result.stderr)
+            self.assertEqual(result.stderr.count("node 7 was added to Paths twice"), 2,
+                             result.stderr)
 
 
 if __name__ == "__main__":

@@ -316,8 +316,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   Resuming.OrAChangeToAValue
   Resuming.OrAWriteToScratchValuesThatCannotBeSaved
   Resuming.WithoutANamedContainerAnyEarlierChangeIsRefused
-  Resuming.SoIsOneThatWouldUndoFinishedSlices
-  Resuming.AndAPlainPhaseOnTopOfFinishedSlices)
+  Resuming.AWriteThatWouldUndoFinishedSlicesComesBeforeThem
+  Resuming.APlainPhaseGetsNothingOfFinishedSlices)
 add_scenarios(light SHAPES 3:3:1 SCENARIOS
   ChosenPhases.ARetrySkipsThePhaseThatIsCommitted ChosenPhases.ACallThatCanNeverRunIsRefused)
 add_scenarios(light SHAPES 5:5:1 SCENARIOS
@@ -391,6 +391,13 @@ add_scenarios(light SHAPES 3:2:2 SCENARIOS
   PlantedErrors.ALostUpdateFailsThePhase
   PlantedErrors.ADoubledUpdateFailsThePhase
   PlantedErrors.AnAlteredKeyFailsThePhase)
+add_scenarios(light SHAPES 3:3:1 SCENARIOS
+  CalmOrNot.AKeyHasOneOwnerInEveryUpdates
+  CalmOrNot.AlsoInOneThatWasFilledBeforeTheRestore
+  CalmOrNot.AMapThatIsGivenAnEmptyPartKeepsItsOwners
+  CalmOrNot.AnArrayTakesNoPartThatIsPlacedInAnotherWay
+  CalmOrNot.AnswersMustBeTakenBeforeTheCommit
+  CalmOrNot.ASliceCanNotFinishThePhase)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Accessors.AnyOperationSeesPackedListsThatItsPartWasGiven
   Accessors.AWalkOverPackedListsSeesWhatItsBodyHasChanged

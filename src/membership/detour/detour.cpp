@@ -80,8 +80,9 @@ bool Detour::review(const PeerStatus& direct, DirectPaths& paths, Search& search
     lost_at_ = now;
     if (is_wanted_) search.hurry();
   }
-  if (is_troubled(direct)) troubled_at_ = now;
-  if (!is_troubled(direct)) lost_at_ = now;
+  const bool was_in_trouble = std::exchange(is_in_trouble_, is_troubled(direct));
+  has_relapsed_ |= is_in_trouble_ && !was_in_trouble && answered_at_;
+  (is_in_trouble_ ? troubled_at_ : lost_at_) = now;
 
   const Time due = !route_ && direct.is_unreachable()
                        ? timeout_ends_at(paths.context.timing.timeout, search, now)
@@ -139,7 +140,10 @@ void Detour::judge(const PeerStatus& direct, DirectPaths& paths, Search& search,
 
 bool Detour::is_needless(const PeerStatus& direct, const detector::Timing& timing, Time now) const {
   if (direct.is_gone) return true;
-  if (is_troubled(direct) || direct.answered_at < answered_at_) return false;
+  if (is_troubled(direct)) return false;
+  // In an idle job the third's answers are always the newer, since its pings wait for no probe.
+  const bool has_long_worked = direct.answered_at >= troubled_at_ + timing.keepalive;
+  if (direct.answered_at < answered_at_ && !has_long_worked) return false;
   // A bad path may seem sound for a moment, such as after each new call or a pause of this agent.
   return worked_at_.empty() ||
          (now >= troubled_at_ + timing.keepalive && (!route_ || direct.is_told));
