@@ -44,6 +44,7 @@ Namespaces on two cores of a busy machine, in single runs. The agents' own calls
 
 - The questions themselves filled a slow link. A call now rests for four times the usual delay between two. We thought that such a path had always kept the clock from reaching the timeout, but a test showed no such hang before.
 - Direct calls on a dead path took their turns in the budget's line, and calls through a full third waited 24 s behind them. Hence the scout.
+- `cluster.healing.SlowNetwork` failed in 1 run of 30. A detour was distrusted between two answers of the agent, which came sooner than its own could. It now gets two round trips, and a call reports nobody on other calls' failures alone.
 
 ## What it costs
 

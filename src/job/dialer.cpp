@@ -138,7 +138,10 @@ void Dialer::judge_detour(const AgentAddress& third, Stage stage, Time now) {
 }
 
 void Dialer::note_failure(const Attempt& attempt, Time now) {
-  if (attempt.third() != nullptr) return path().note_failure(*attempt.third(), now);
+  if (attempt.third() != nullptr) {
+    detour_failed_at_ = now;
+    return path().note_failure(*attempt.third(), now);
+  }
   direct_failures_ = std::min(direct_failures_ + 1, failures_of_a_bad_path);
 }
 
@@ -356,7 +359,8 @@ bool Dialer::is_refused_everywhere(Time now) const {
 }
 
 bool Dialer::has_tried_thirds(Time since, Time now) const {
-  return !may_detour() || path().is_exhausted(since, now);
+  // The others' failures may have been with another process, or by chance.
+  return !may_detour() || (detour_failed_at_ >= since && path().is_exhausted(since, now));
 }
 
 bool Dialer::has_last_try_failed(Time now) const {

@@ -141,6 +141,7 @@ class Dialer {
   /// It found none to call at its last look.
   bool awaits_a_third_ = false;
   Time searched_at_;
+  std::optional<Time> detour_failed_at_;
   /// When it last called through each.
   std::map<const AgentAddress*, Time> tried_thirds_;
   /// A third that is to be called again, and when.

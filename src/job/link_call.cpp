@@ -105,6 +105,7 @@ void LinkCall::count_time(const QueueState& state, Time now) {
   const Duration span = std::exchange(unjudged_, 0s);
   const std::optional<std::uint64_t> progress = dialer_.held_progress();
   const bool has_stood_still = std::exchange(held_progress_, progress) == progress && progress;
+  if (!has_stood_still) moved_at_ = now;
   const bool has_run = std::exchange(times_emptied_, state.times_emptied) != state.times_emptied;
   has_met_a_full_queue_ |= state.is_full;
 
@@ -114,7 +115,8 @@ void LinkCall::count_time(const QueueState& state, Time now) {
     return;
   }
   explained_ = 0s;
-  if (has_stood_still) dialer_.distrust(now);
+  // A detour has two legs, so its answer may take longer than the agent's.
+  if (has_stood_still && now >= moved_at_ + 2 * switchboard_.round_trip()) dialer_.distrust(now);
   const Duration usual_span = 2 * query_interval() + shortest_pause;
   // A path may be so slow that no answer is prompt. A call on it is held long before the timeout.
   const bool is_only_slow =

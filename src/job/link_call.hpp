@@ -68,6 +68,7 @@ class LinkCall {
 
   // At the agent's last answer.
   std::optional<std::uint64_t> held_progress_;
+  Time moved_at_{};
   std::uint64_t times_emptied_ = 0;
 
   /// While the agent has yet to answer.
