@@ -59,8 +59,8 @@ describes a design that has been replaced, and still tells what was tried. The f
 ## Resumable phases
 
 - **Start with** [a long phase commits its slices](1870-a-long-phase-commits-its-slices.md), [snapshots between commits](1872-snapshots-between-commits.md), [the pace of stops](2023-the-pace-of-stops.md), [the start of a phase is kept](2402-the-start-of-a-phase-is-kept.md), [a call names its phase](2571-a-resumable-call-names-its-phase.md), [a witness slice](2403-a-witness-slice.md).
-- **Also:** [slices of a slow host](1871-slices-of-a-slow-host.md), [a write before a resumable phase](1701-a-write-before-a-resumable-phase.md), [a total in the program's memory](2240-a-total-in-the-programs-memory.md), [when to deal slices again](2241-when-to-deal-slices-again.md), [a plain phase on half of one](2243-a-plain-phase-on-half-of-one.md).
-- **Superseded:** [resuming a phase](69-resuming-a-phase.md) (by [1870](1870-a-long-phase-commits-its-slices.md)), [resuming the count](75-resuming-the-count.md) (by [1870](1870-a-long-phase-commits-its-slices.md)), [what resuming costs a calm phase](134-what-resuming-costs-a-calm-phase.md) (by [1870](1870-a-long-phase-commits-its-slices.md)), [side effects of a resumable phase](1720-side-effects-of-a-resumable-phase.md) (by [1870](1870-a-long-phase-commits-its-slices.md)), [losses faster than a replay](1031-losses-faster-than-a-replay.md) (by [1870](1870-a-long-phase-commits-its-slices.md)).
+- **Also:** [slices of a slow host](1871-slices-of-a-slow-host.md), [a write before a resumable phase](1701-a-write-before-a-resumable-phase.md), [when to deal slices again](2241-when-to-deal-slices-again.md).
+- **Superseded:** [a total in the program's memory](2240-a-total-in-the-programs-memory.md) (by [2571](2571-a-resumable-call-names-its-phase.md)), [a plain phase on half of one](2243-a-plain-phase-on-half-of-one.md) (by [2402](2402-the-start-of-a-phase-is-kept.md)), [resuming a phase](69-resuming-a-phase.md) (by [1870](1870-a-long-phase-commits-its-slices.md)), [resuming the count](75-resuming-the-count.md) (by [1870](1870-a-long-phase-commits-its-slices.md)), [what resuming costs a calm phase](134-what-resuming-costs-a-calm-phase.md) (by [1870](1870-a-long-phase-commits-its-slices.md)), [side effects of a resumable phase](1720-side-effects-of-a-resumable-phase.md) (by [1870](1870-a-long-phase-commits-its-slices.md)), [losses faster than a replay](1031-losses-faster-than-a-replay.md) (by [1870](1870-a-long-phase-commits-its-slices.md)).
 
 ## C, bale and Python
 
