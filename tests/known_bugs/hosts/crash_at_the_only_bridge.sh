@@ -10,4 +10,5 @@ part 0,1 2,3
 sleep 3
 goes_on 30 || { cat out*; echo "could not run: the dead paths were not bridged"; exit 2; }
 kill -KILL "$(pgrep -P "${launcher[4]}")"
-keeps_its_commit 25
+says "state is gone" 25 || { echo "ok: the commit was not lost"; exit 0; }
+echo "BUG: one crash cost the job and its commit"; exit 1
