@@ -5,7 +5,7 @@
 **How it shows.** `relay-kmer unitigs` refuses a checkpoint of 08f545a7 that is read-only.
 It exits with "is read-only, so it can't record that its commit is now graph's". 08f545a7 restores it.
 
-**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+**Not mended.** The cause comes from reading, and no fix has been tried.
 `checkpoint_options` gives a name, so `Directory::give_name` must write. `relay-kmer` compares the reads by itself, and could skip that record.
 
 **Case.** `tests/known_bugs/kmer/old_checkpoint_must_be_writable.sh`.

@@ -5,7 +5,7 @@
 **How it shows.** A plain file such as `commit-of-run7.tar` stops `relay inspect` and `Results` for its whole directory.
 Both fail with "Not a directory".
 
-**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+**Not mended.** The cause comes from reading, and no fix has been tried.
 `folders_with_commits` takes every such name for a folder. It should skip what is none.
 
 **Case.** `tests/known_bugs/state/archive_hides_commits.sh`.

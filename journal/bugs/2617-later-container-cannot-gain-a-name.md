@@ -5,7 +5,7 @@
 **How it shows.** A job that resumes can't give a name to a container that `keep_new_containers()` added without one.
 The job fails as `misuse`. The commit stays good.
 
-**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+**Not mended.** The cause comes from reading, and no fix has been tried.
 `is_same_container` demands equal labels, and a name changes the label. It should accept any where the saved container has neither.
 
 **Case.** `tests/known_bugs/state/later_container_cannot_gain_a_name.sh`.

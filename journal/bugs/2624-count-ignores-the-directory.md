@@ -5,7 +5,7 @@
 **How it shows.** `relay-kmer count` ignores the launcher's `--checkpoint-dir` and `--resume` in silence. Its commits are only in memory.
 It exits with 0, and never makes the directory. The counts are right.
 
-**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+**Not mended.** The cause comes from reading, and no fix has been tried.
 `apps/kmer/settings.cpp` clears the directory for `count`. It should refuse `--resume`, and say that nothing is written.
 
 **Case.** `tests/known_bugs/kmer/count_ignores_the_directory.sh`.

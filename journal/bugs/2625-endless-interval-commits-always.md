@@ -5,7 +5,7 @@
 **How it shows.** A `commit_interval` of `milliseconds::max()` commits after every slice.
 A phase of 100 slices a process committed 99 times.
 
-**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+**Not mended.** The cause comes from reading, and no fix has been tried.
 `Resumer::compare_notes` converts the option to nanoseconds, which overflows. It should bound it first.
 
 **Case.** `tests/known_bugs/state/endless_interval_commits_always.sh`.

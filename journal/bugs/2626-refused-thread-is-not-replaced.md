@@ -5,7 +5,7 @@
 **How it shows.** Under `--restart`, a Python script that is refused a thread is not replaced. The job goes on without it.
 It ends with a bare `RuntimeError`, and the job finishes with one process fewer.
 
-**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+**Not mended.** The cause comes from reading, and no fix has been tried.
 `run_interruptibly` throws `std::system_error`, which `is_lack()` does not know once pybind11 has translated it. It should become `OSError`, and `Session::leave_all` should need no thread.
 
 **Case.** `tests/known_bugs/launcher/refused_thread_is_not_replaced.sh`.

@@ -5,7 +5,7 @@
 **How it shows.** A job that gains the name which `--resume=any` demands starts afresh in silence, beside its own unnamed commit.
 It begins at phase 0, and exits with 0. The old files stay.
 
-**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+**Not mended.** The cause comes from reading, and no fix has been tried.
 `require_demanded_phases` returns at once for a demand of 0. It should refuse a name without a commit while an unnamed one is unclaimed.
 
 **Case.** `tests/known_bugs/state/resume_any_overlooks_an_unnamed_commit.sh`.

@@ -5,7 +5,7 @@
 **How it shows.** `relay inspect` names only the first damaged or missing file of each part.
 Of four missing files, one is named. The exit code is rightly 1.
 
-**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+**Not mended.** The cause comes from reading, and no fix has been tried.
 `CommitReader::for_each_section` stops at the first bad shard. `Verifier::read_parts` should then check the others against their checksums.
 
 **Case.** `tests/known_bugs/state/inspect_misses_files.sh`.

@@ -5,7 +5,7 @@
 **How it shows.** If all processes of the only bridge between other hosts die, its healthy launcher leaves too. That parts the others, and can lose the commits in memory.
 Among five hosts, one SIGKILL ended the job with "the committed state is gone".
 
-**Not mended,** for lack of time. The cause comes from reading, and the fix has not been tried.
+**Not mended.** The cause comes from reading, and no fix has been tried.
 A host with no process left drops out of the roster, and so is no third. Its agent should stay for a generation, in which those that it would strand hand over.
 
 **Case.** `tests/known_bugs/hosts/crash_at_the_only_bridge.sh`.

@@ -501,6 +501,24 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2203](2203-late-sigterm-ends-with-143.md) | A SIGTERM just before the job's end gives the exit code 143 |
 | [2205](2205-a-drain-counts-as-a-regroup.md) | A drain counts as a regroup |
 | [2302](2302-a-starved-lone-process-is-not-replaced.md) | A host's only process is not replaced after a lack of memory (open) |
+| [2400](2400-drain-at-the-last-commit.md) | A drain at the last commit drops that host's keys |
+| [2401](2401-drain-without-room.md) | A drain goes ahead although nobody has room |
+| [2402](2402-refused-drain-costs-heirs.md) | A drain that is refused kills the hosts that were to stay |
+| [2403](2403-notice-cuts-a-commit.md) | A notice to all hosts kills the commit that it began |
+| [2404](2404-one-kill-voids-racks.md) | After one kill, a large job no longer outlives a rack |
+| [2405](2405-a-small-piece-voids-parity.md) | One small piece lets three nodes of 256 take a commit |
+| [2406](2406-a-read-sees-half-a-phase.md) | A retry reads half a phase |
+| [2407](2407-slices-drop-a-destroyed-container.md) | A commit of slices drops a container that its phase starts from |
+| [2408](2408-slices-forget-a-value.md) | A commit of slices forgets the values that they were made with |
+| [2409](2409-half-a-phase-refuses-a-retry.md) | A step that changes nothing at a phase's start ends the retry |
+| [2410](2410-scratch-values-on-the-heap.md) | Slices are committed although they change scratch values on the heap |
+| [2411](2411-slices-that-depend-on-the-size.md) | Slices that depend on the job's size give wrong totals |
+| [2412](2412-work-around-a-call-is-repeated-or-lost.md) | What a program does around a call is repeated or lost by a retry |
+| [2413](2413-an-emptied-container-returns.md) | A new container that the slices have emptied gets its entries back |
+| [2414](2414-a-linked-file-spreads-damage.md) | Commits that are confirmed after a bit has flipped can't be restored |
+| [2415](2415-read-only-sticks.md) | A restore during a read-only spell ends the job later |
+| [2416](2416-two-jobs-one-checkpoints-each.md) | A process in two jobs can't give each an unnamed Checkpoints |
+| [2417](2417-a-misfit-takes-tried-hosts-along.md) | A misfit's notice lets hosts leave the job to untried heirs |
 | [2440](2440-misfits-dropped-beside-a-notice.md) | Beside any notice, newcomers that did not fit were dropped with the commit |
 | [2441](2441-replacement-wait-blocks-a-drain.md) | The wait for replacements kept hosts with notice from handing over |
 | [2442](2442-reset-keeps-launchers.md) | After a reset, launchers outstayed their job by the timeout |
@@ -575,4 +593,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2632](2632-crash-at-the-only-bridge.md) | A crash at the only bridge parts the other hosts (open) |
 | [2633](2633-bridge-of-a-fresh-cut-is-evicted.md) | The only bridge is removed just after the paths have died (open) |
 | [2634](2634-aborted-program-takes-the-directory.md) | A run that only restores takes the directory from a running job (open) |
-| [2635](2635-two-jobs-share-the-rule-for-names.md) | A process in two jobs can't give each an unnamed `Checkpoints` (open) |
+| [2636](2636-change-before-the-first-run-is-repeated.md) | A retry repeats a change between the restore and the first plain phase (open) |

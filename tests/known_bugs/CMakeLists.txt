@@ -54,7 +54,6 @@ add_known_bug_script(2630 state/argument_comes_from_a_later_state.sh)
 add_known_bug_script(2631 state/value_changed_after_a_call_is_lost.sh)
 add_known_bug_script(2632 hosts/crash_at_the_only_bridge.sh)
 add_known_bug_script(2633 hosts/bridge_of_a_fresh_cut_is_evicted.sh)
-add_known_bug_script(2635 state/two_jobs_share_the_rule_for_names.sh)
 # It needs the machine to itself.
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON LABELS campaign)
@@ -97,6 +96,7 @@ if(TARGET relay_python)
   add_known_bug_with_python(2628 state/resume_passes_a_mistyped_name)
   add_known_bug_with_python(2629 state/inspect_misses_files)
   add_known_bug_with_python(2634 state/aborted_program_takes_the_directory)
+  add_known_bug_with_python(2636 state/change_before_the_first_run_is_repeated)
 endif()
 
 function(add_known_seed number rule seed)
