@@ -6,6 +6,6 @@
 The job gave 160, where a calm run gives 112, with exit code 0.
 
 **Not mended.** The cause comes from reading, and no fix has been tried.
-A job that resumes skips no call, so it never makes the change again, and the commit is older than the change. Survivors of a kill remember it, and refuse. A calm run could refuse it too. [The design](../2402-the-start-of-a-phase-is-kept.md) has more.
+A job that resumes skips no call, so it never makes the change again, and the commit is older than the change. Survivors of a kill remember it, and refuse. A calm run [can't tell it from a change before the next call](../2402-the-start-of-a-phase-is-kept.md).
 
 **Case.** `tests/known_bugs/state/value_changed_after_a_call_is_lost.sh`.
