@@ -35,3 +35,14 @@ The succession now counts every host that must go, and a bridge sits a hand-over
 **Cost.** The job shrinks, in a star to one host, and redoes the phase. An eviction that is refused for this reason may have failed the phase.
 
 **What stays.** A path that died in the last seconds is not known yet, nor one that only large packets miss and no link uses. A host that calls `leave()` in a job without a `Checkpoints` has no hand-over, and takes nobody along.
+
+## What a tester then found
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A drain was refused after its alarm, and the hosts behind that bridge left all the same | Its processes had asked to hand over, which the succession took for `leave()` | Only a request without a notice is that |
+| Paths that had healed 30 s before, in an idle job, refused a drain and cost hosts at SIGTERM | A route ended only once the direct answer was the newer, and the third's pings always beat the probes. Pipes outlived the healing too | A route ends once the path has worked for a probe's interval. A path counts only while it is in trouble, or has relapsed |
+| Within 2 s of a cut, the only bridge was evicted | It reached everybody, and so led the ballot before the ends had noticed | While a removal is asked for, an agent has doubts until all the rest have answered it. Only among up to 32 hosts, where each reports to all |
+| The death of a bridge's last process parts the rest | Its agent is in no later roster | Open. It would have to stay as a third for a generation |
+
+A first try at the third row only let the reports settle again after each new dead path. That was not enough, as the ballot began before the first.

@@ -205,6 +205,14 @@ void Membership::update_doubts(Time now) {
   judge_requests(now);
   complaints_.update_doubts(decision(), asked_at, now);
   const bool is_any_request_open = !(known_.requesting - known_.written_off()).empty();
+  // The host that is to go may lead, and knows nothing of paths that have just died among the rest.
+  if (is_any_request_open && !decision() && sender_.is_broadcasting()) {
+    const AgentSet rest = electorate_.everyone() - known_.written_off() - complaints_.deferred();
+    known_.own.has_doubts |= std::ranges::any_of(rest.ranks(), [&](int agent) {
+      const PeerStatus& status = status_of(agent);
+      return agent != self_ && !status.is_gone && status.answered_at < known_.alarmed_at;
+    });
+  }
   if (!(known_.own.has_doubts || is_any_request_open) ||
       !deadline_.has_come(std::max(reminded_at_, published_at_) + reminder_interval(), now))
     return;

@@ -69,6 +69,14 @@ class DeadPaths(GatedTest):
         self.release()
         self.assert_ends(10)
 
+    def test_nor_the_only_one_of_paths_that_have_just_died(self):
+        self.make_machines(5)
+        self.start_job(5)
+        self.cut((0, 2), (0, 3), (1, 2), (1, 3))
+        self.assertEqual(self.give_order("evict", [4], force=True).returncode, 1)
+        self.release()
+        self.assert_ends(10)
+
     def test_nor_one_once_the_other_has_been_killed(self):
         self.start_with_two_thirds()
         self.crash([1])
