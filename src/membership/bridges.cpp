@@ -53,7 +53,7 @@ AgentSet hosts_to_take_along(const AgentSet& leavers, const AgentSet& staying,
   const DeadLinks dead = with_the_reported({}, known);
   // Those that are taken along may be bridges too.
   for (AgentSet rest = staying;;) {
-    const AgentSet taken = staying - rest;
+    AgentSet taken = staying - rest;
     const DeadLinks open = paths_left_open(dead, rest, leavers | taken, rest);
     if (open.empty()) return taken;
     rest = rest -

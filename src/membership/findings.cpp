@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace relay {
+namespace {
+
+/// Paths that have just died are found one by one, and a removal must be judged by them all.
+bool has_new_trouble(const Report& report, const Report& last, bool is_removal_asked_for) {
+  return report.unreachable != last.unreachable ||
+         (is_removal_asked_for && !last.detoured.includes(report.detoured));
+}
+
+}  // namespace
 
 Findings::Findings(const Roster& members, const Electorate& agents, int own_number)
     : roster(members),
@@ -37,10 +46,7 @@ void Findings::merge(std::span<const int> authors, const Report& report, Duratio
   if (accused.merge(report.unreachable)) accused_at = now;
   const auto shared = std::make_shared<const Report>(report);
   for (const int author : authors) {
-    if (report.unreachable != reports[author].unreachable) evidence_at = now;
-    // Paths that have just died are found one by one, and a removal must be judged by them all.
-    if (!requesting.empty() && !reports[author].detoured.includes(report.detoured))
-      evidence_at = now;
+    if (has_new_trouble(report, reports[author], !requesting.empty())) evidence_at = now;
     if (report.requests != reports[author].requests) {
       evidence_at = now;
       requesting.erase(author);
