@@ -101,13 +101,15 @@ void Keeper::commit(bool ends_a_body) {
       (!last.half_done.empty() && !find_changes(/*looks_for_writes=*/true).any()))
     throw MisuseError(SliceLog::must_resume_alike);
   forecast_.end_phase();
-  commit_phase(ends_a_body ? call_ : Call{});
+  const bool is_of_call = ends_a_body && (!may_call_break_off_ || phases() + 1 == call_.end);
+  commit_phase(is_of_call ? call_ : Call{});
   follow_commit();
 }
 
 /// Python makes a call for each phase of a resumable loop, which then still counts as one.
 void Keeper::note_call(const Call& call) {
   if (!call_.is_resumable || call.end > call_.end) call_ = call;
+  may_call_break_off_ = false;
 }
 
 void Keeper::undo_what_was_repeated(const Call& call, bool is_first_call) {

@@ -27,6 +27,8 @@ class Keeper {
   void commit(bool ends_a_body);
   /// For the phases that are committed from now on, other than by the program's own commit().
   void note_call(const Call& call);
+  /// Another call with the same end may then follow, so only its last commit is known as its own.
+  void note_that_call_may_break_off() { may_call_break_off_ = true; }
   /// Call it if nothing has been committed since the restore. If an earlier attempt has got through
   /// that call's first phase, the commit has all that precedes the call. It undoes the repetition.
   void undo_what_was_repeated(const Call& call, bool is_first_call);
@@ -74,6 +76,7 @@ class Keeper {
   std::unique_ptr<DiskWriter> disk_;
   std::unique_ptr<Committer> committer_;
   Call call_;
+  bool may_call_break_off_ = false;
   /// The program has changed its restored state before its first run(), as it may on purpose.
   bool has_adapted_state_ = false;
   /// The best guess at what a commit costs, before any trial.

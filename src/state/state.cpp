@@ -11,6 +11,7 @@
 #include "state/failing.hpp"
 #include "state/keeper.hpp"
 #include "state/launch_settings.hpp"
+#include "state/state_access.hpp"
 
 namespace relay {
 namespace {
@@ -140,6 +141,13 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
                ". Phases count on from call to call, so one more is phase ", reached,
                ", with the end ", reached + 1, ". Leave out a call that is to run none"));
   });
+}
+
+Status state::StateAccess::begin_loop(State& state, std::uint64_t end, bool is_resumable) {
+  const Status status =
+      state.begin_call(is_resumable ? "run_resumable" : "phases", end, is_resumable);
+  if (!is_resumable) state.keeper_->note_that_call_may_break_off();
+  return status;
 }
 
 bool State::may_repeat_work() const {

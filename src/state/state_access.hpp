@@ -7,9 +7,7 @@
 namespace relay::state {
 
 struct StateAccess {
-  static Status begin_loop(State& state, std::uint64_t end, bool is_resumable) {
-    return state.begin_call(is_resumable ? "run_resumable" : "phases", end, is_resumable);
-  }
+  static Status begin_loop(State& state, std::uint64_t end, bool is_resumable);
   /// If so, begin_loop() finishes any open phase.
   static bool may_repeat_work(const State& state) { return state.may_repeat_work(); }
   static void begin_body(State& state) { state.begin_body(); }

@@ -54,6 +54,25 @@ def add_beside_a_call(folder):
     return int(seeds.local_entries()[1].sum())
 
 
+def break_off_two_loops():
+    checkpoints = relay.Checkpoints()
+
+    def attempt(job):
+        state = relay.State(checkpoints, relay.Updates(job), stage=1, left=2, turns=0)
+        list(state.phases(1))
+        for stage in range(state.values["stage"], 3):
+            for _ in state.phases(100):
+                if state.values["left"] == 0:
+                    break
+                if stage == 2 and launch_rank == 1:
+                    os.kill(os.getpid(), signal.SIGKILL)
+                state.values.update(left=state.values["left"] - 1, turns=state.values["turns"] + 1)
+            state.values.update(stage=stage + 1, left=3)
+        return state.values["turns"]
+
+    return relay.Job.join().run_with_recovery(attempt)
+
+
 def call_both(first, second):
     updates = relay.Updates(relay.Job.join())
     counts = relay.Array(updates, 1)
@@ -138,6 +157,9 @@ class SliceCalls(unittest.TestCase):
         folder = str(temporary_folder(self))
         for _ in range(2):
             self.assertEqual(run_cleanly(add_beside_a_call, folder, processes=1, nodes=1), [1])
+
+    def test_a_step_between_two_loops_with_one_end_is_not_undone(self):
+        self.assertEqual(run(break_off_two_loops, processes=3, nodes=3).results, {0: 5, 2: 5})
 
     def test_a_call_that_can_never_run_is_refused(self):
         for calls in [("one", "one"), ("rounds", "rounds"), ("one", "plain"), ("plain", "rounds"),

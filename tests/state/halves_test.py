@@ -1,4 +1,4 @@
-"""What is right in a calm run is right after a commit of slices. halves/main.cpp has the stories."""
+"""What is right in a calm run is right after a commit of slices. See halves/main.cpp."""
 
 import re
 import unittest
@@ -12,8 +12,8 @@ SLICES = 60
 class HalfTest(unittest.TestCase):
     def tell(self, story, processes=5, flags=(), **variables):
         variables = {"RELAY_COMMIT_INTERVAL_S": 0} | variables
-        return run([*launcher(processes, processes), *flags, program("state-halves"), *story.split()],
-                   {name: str(value) for name, value in variables.items()})
+        command = [*launcher(processes, processes), *flags, program("state-halves"), *story.split()]
+        return run(command, {name: str(value) for name, value in variables.items()})
 
     def assert_gives(self, story, expected, most_made=SLICES, **settings):
         result = self.tell(story, **settings)
@@ -116,7 +116,8 @@ class NeverResumed(HalfTest):
 
 class PlantedErrors(HalfTest):
     def test_entries_that_a_restore_drops(self):
-        self.assertIn("a restore gives what was committed", self.tell("flaw dealing", LOSSES=1).stdout)
+        said = self.tell("flaw dealing", LOSSES=1).stdout
+        self.assertIn("a restore gives what was committed", said)
 
     def test_changes_that_a_commit_overlooks(self):
         self.assertIn("a commit saves all that has changed", self.tell("flaw comparing").stdout)
