@@ -1,4 +1,4 @@
-# Bug 2557: the workers of a killed rank failed a job that had recovered
+# Bug 2557: the workers of a killed rank fail a job that has recovered
 
 **Found by** a model that tested the clients.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The launcher ended a crashed rank's group only before a restart.
 
-**Fix.** Once the job has ended well, it ends the groups of ranks whose programs crashed. Until then a filter may still be writing their last words.
+**Not mended.** Commit 27ec5788 ended the groups of crashed ranks once the job had ended well, and kept exit code 0. A model that tested it showed that this is worse:
+a crashed rank's child may be a compressor to which the survivors write. It was killed in mid-file, and the output was cut with exit code 0. So that change is undone.
+As in bug 136, no call tells an idle worker from a helper that still writes results.
 
-**What stays.** Without `--restart` such workers keep their memory until the job ends. One that has left its process group still fails the job.
-
-**Test.** `python.test_orphans`.
+**Its case** is `tests/known_bugs/launcher/killed_ranks_workers_fail_the_job.sh`.

@@ -126,11 +126,6 @@ void Children::forget_empty_groups() {
   });
 }
 
-bool Children::has_left_a_group(const Exit& exit) const {
-  const auto group = leaderless_.find(exit.pid);
-  return group != leaderless_.end() && group->second == exit.serial;
-}
-
 bool Children::is_ending_with_zero(pid_t pid) const {
   if (!serial_of_.contains(pid)) return pid == reaped_with_zero_;
   // The kernel sets this before it closes the files, and long before waitpid() has it.

@@ -60,8 +60,6 @@ class Children {
   std::optional<Exit> reap();
   /// Call this often: the id of a group that has emptied may go to a stranger.
   void forget_empty_groups();
-  /// Whether that child's group still has processes, so that its id is no stranger's.
-  bool has_left_a_group(const Exit& exit) const;
   /// For a process that has closed its files as it ends, or that reap() has just returned.
   bool is_ending_with_zero(pid_t pid) const;
   /// The serial of the child in whose group that process is, or one of its ancestors.

@@ -80,7 +80,6 @@ int Launcher::run() {
   leave(code == 0 && !notice_.is_drained());
   if (code == 0 && notice_.is_drained())
     os::write_log_line(concat(os::host_name(), " has handed over, and the job goes on without it"));
-  if (code == 0) end_remains_of_crashes();
   const bool has_killed = end_leftovers(ranks_ended + options_.exit_timeout);
   if (code != 0) return code;
   if (has_killed) return ending_signal_ ? 128 + *ending_signal_ : 1;
@@ -453,20 +452,6 @@ void Launcher::await_leftovers(Time limit, bool heeds_signals) {
   while (Clock::now() < limit && !(heeds_signals && ending_signal_) &&
          children_.leftovers().exist())
     wait_and_step(limit);
-}
-
-/// The job has done without those ranks, and no program can clear up after its own SIGKILL.
-void Launcher::end_remains_of_crashes() {
-  bool has_killed = false;
-  for (const Exit& exit : exits_) {
-    const Agent::Program program = agent_.program(exit.serial);
-    if (exit.code == 0 || !program.has_joined || program.has_chosen_to_end || program.is_present ||
-        !children_.has_left_a_group(exit))
-      continue;
-    kill_remains(exit);
-    has_killed = true;
-  }
-  if (has_killed) await_leftovers(Clock::now() + time_to_clean_up, /*heeds_signals=*/false);
 }
 
 /// The other launchers may not have heard the last word yet, which the poller does not report.

@@ -54,7 +54,6 @@ class Launcher {
   void reap_children();
   void note_orphans_exit(const Exit& exit);
   void kill_remains(const Exit& exit) const;
-  void end_remains_of_crashes();
   void report_exits();
   bool has_starved_after_progress(int serial) const;
   int fruitless_restarts(int serial) const;
