@@ -25,6 +25,11 @@ A model that tested the first version found these within half an hour.
 - **Guessing at a changed module.** Nothing is left of a module's top level once it has run. The first version compared its functions and constants with the file. That refused an unchanged psutil, and missed an edit in a default argument or a dictionary.
   It was built because a wrapper may copy the files and then `exec` Python, and the kernel does not record when it did. But it does record whether a process has had children. If it has, the file is believed.
 
+A second tester found two more in the reworked version.
+
+- **A plugin in `../plugins`** went by its whole path, which differs if hosts have the program in different folders. Such a module now also goes by its path from the program's folder.
+- **A script that unpacks a module, and imports it before relay,** is refused. That stays: an editor also saves by making a new file, so neither a file's birth nor its cache shows that it is the one that ran. The changelog has the step.
+
 ## Cost
 
 `import relay` took 144 to 181 ms against 98 to 128, three times in turn on a busy machine, in the first version. Any audit hook slows audited calls: `id()` took 86 to 146 ns against 22 to 46.

@@ -119,6 +119,9 @@ void note_module(const std::string& name, const std::string& path, std::uint64_t
                  bool is_as_its_file) {
   const LockedRegistry known;
   known->note(name.empty() ? known->place_of(path) : name, path, digest, is_as_its_file);
+  // A plugin beside the program's folder may have moved with it, or have stayed where it is.
+  const std::string beside = fs::path{path}.lexically_relative(known->program_folder);
+  if (name.empty() && beside.starts_with("../")) known->note(beside, path, digest, is_as_its_file);
 }
 
 void note_unknown_module(const std::string& name, const std::string& path) {

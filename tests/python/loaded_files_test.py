@@ -104,6 +104,17 @@ class BeforeTheJoin(LoadedFilesTest):
     def test_a_module_that_is_asked_for_by_its_path(self):
         self.check(BY_ITS_PATH + "weight()\n", "model.py")
 
+    def test_one_that_lies_beside_the_programs_folder(self):
+        def move_the_program_down(folder):
+            (folder / "bin").mkdir()
+            (folder / "script.py").rename(folder / "bin" / "main.py")
+            (folder / "script.py").write_text(
+                "import os, sys\nos.chdir('bin')\n"
+                "os.execv(sys.executable, [sys.executable, 'main.py'])")
+
+        self.check(BY_ITS_PATH.replace('"model.py"', '"../model.py"') + "weight()\n", "../model.py",
+                   prepare=move_the_program_down)
+
     def test_one_that_runpy_runs(self):
         run = "def weight(): return __import__('runpy').run_path('model.py')['WEIGHT']\nweight()\n"
         self.assert_only_the_same_pass("import relay\n" + run + JOIN + CALM + COMMITS, "model.py")
