@@ -166,7 +166,7 @@ Duration time_until_a_third_is_called(int hosts, bool does_host_answer) {
 TEST(Dialer, GivesAHostThatIsSlowToAnswerItsAgentTimeBeforeItIsCalledThroughThirds) {
   for (const int hosts : {4, 101}) {
     EXPECT_EQ(time_until_a_third_is_called(hosts, /*does_host_answer=*/true), 500ms);
-    EXPECT_GE(time_until_a_third_is_called(hosts, /*does_host_answer=*/false), 1900ms);
+    EXPECT_EQ(time_until_a_third_is_called(hosts, /*does_host_answer=*/false), 2s);
   }
 }
 

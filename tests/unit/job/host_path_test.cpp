@@ -16,10 +16,10 @@ constexpr Time start = Time{} + 1h;
 constexpr int rack = 100;
 constexpr AgentId far_host = rack + 1;
 
-Roster three_racks() {
+Roster roster_of(int hosts) {
   std::vector<Member> members;
   std::vector<AgentAddress> agents;
-  for (Rank rank = 0; rank < 3 * rack; ++rank) {
+  for (Rank rank = 0; rank < hosts; ++rank) {
     const auto id = static_cast<AgentId>(rank) + 1;
     members.push_back({.incarnation = id, .launch_rank = rank, .node_key = id, .agent = id});
     agents.push_back({id});
@@ -62,7 +62,7 @@ class OneHost : public testing::Test {
     return count;
   }
 
-  const SharedRoster roster{three_racks()};
+  const SharedRoster roster{roster_of(3 * rack)};
   Switchboard one{Secret{"sesame"}, {.timeout = timeout}};
   Switchboard other{Secret{"sesame"}, {.timeout = timeout}};
   Time now = start;
@@ -127,19 +127,27 @@ TEST_F(OneHost, TheSearchSoonLeavesTheTwoRacksThatAreParted) {
 }
 
 TEST_F(OneHost, ManyPairsShareTheLoadAmongTheThirds) {
+  constexpr int hosts = 10;
+  constexpr int searches = 1000;
+  const SharedRoster few{roster_of(hosts)};
   std::map<AgentId, int> loads;
-  for (AgentId host = far_host; host < far_host + rack; ++host) {
-    one.path_to(host).note_answer(0, now, now);
-    const AgentId third = seek(one, host, /*is_last_try=*/true)->id;
-    EXPECT_TRUE(third != 1 && third != host);
-    EXPECT_LT(++loads[third], 10);
+  for (int search = 0; search < searches; ++search) {
+    Switchboard process{Secret{"sesame"}, {.timeout = timeout}};
+    process.enter(few, 0);
+    process.path_to(2).note_answer(0, now, now);
+    ++loads[seek(process, 2)->id];
+  }
+  ASSERT_EQ(loads.size(), hosts - 2U);
+  for (const auto& [third, load] : loads) {
+    EXPECT_GT(third, 2U);
+    EXPECT_LT(load, 2 * searches / (hosts - 2));
   }
 }
 
 TEST_F(OneHost, WhatOneProcessFindsServesTheOtherInTheNextGeneration) {
   constexpr AgentId third = 250;
   one.path_to(far_host).note_third(*one.thirds.find(third), now);
-  const SharedRoster next{three_racks().after({})};
+  const SharedRoster next{roster_of(3 * rack).after({})};
   other.enter(next, 0);
   EXPECT_EQ(other.path_to(far_host).leads(now, now).front().third, other.thirds.find(third));
 }
