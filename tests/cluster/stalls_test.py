@@ -224,16 +224,20 @@ class DroppedHello(Hosts):
 
     def test_has_the_host_named_before_the_connection_is_deaf(self):
         self.start_job(2, timeout_s=2)
-        with dropping("hellos", self.HELLO):
+        with dropping("hellos", f"{self.HELLO} counter"):
             self.load.order("start")
             doublings = 0
             while self.launchers[0].poll() is None:
                 seen = re.findall(r" backoff:(\d+)", shell(f"ss -tniH dport = :{FIRST_PORT + 1}"))
                 doublings = max([doublings, *map(int, seen)])
                 time.sleep(0.2)
+            dropped = int(re.search(r"packets (\d+)", shell("nft list table inet hellos"))[1])
         result = programs.finish(self.launchers[0])
         self.assertIn("lost rank", result.stdout + result.stderr)
-        self.assertIn(doublings, range(1, 6))
+        # A call is replaced soon after its first retry, so the looks may miss every one. The two
+        # links' first tries are two packets.
+        self.assertGreater(dropped, 2)
+        self.assertLess(doublings, 6)
 
     def test_has_it_named_when_that_is_promised(self):
         # The timeout is long, so that a busy machine's delay can't be mistaken for a second one.
