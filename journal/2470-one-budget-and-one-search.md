@@ -36,7 +36,7 @@ Namespaces on two cores of a busy machine, in single runs. The agents' own calls
 | A split of 10 hosts: one host's calls to thirds in 20 s | 284 | 11 | |
 | A split of 128 | Not told in 185 s | Not told in 75 s | Told after 34 s |
 | One link of 48 at 250 kbit/s: epochs in 40 s | 0 | 4 | 5 |
-| Two of three racks of 30 are parted | A rack is lost | Goes on after 33 s | After 24 s |
+| Two of three racks of 30 are parted | A rack is lost | Goes on after 33 s | After 24 and 28 s |
 | The same, but only large packets are lost | | | Goes on within 12 s |
 | A new conveyor among 100, one at 500 kbit/s: the first epoch | | 31 s | 21 s, with fewer questions |
 
