@@ -526,6 +526,12 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2446](2446-bridges-are-removed.md) | The only bridge was evicted or drained |
 | [2447](2447-replacement-mixes-phases.md) | A replacement added its first phase to the others' second |
 | [2448](2448-misfit-replacement-ends-the-job.md) | A replacement whose calls did not fit ended the job |
+| [2471](2471-the-third-rack-is-never-tried.md) | Dead paths that 30 hosts could bridge cost a rack, and the commit |
+| [2472](2472-one-slow-link-stops-a-job.md) | One slow link stops a job, which neither goes on nor fails |
+| [2473](2473-a-split-is-never-told.md) | On busy cores, a split of 128 hosts is never told |
+| [2474](2474-a-third-runs-out-of-descriptors.md) | A third that is short of descriptors costs a healthy host |
+| [2475](2475-a-slow-path-has-every-call-put-off.md) | At a long round trip, resets stall a job for minutes |
+| [2476](2476-a-detour-outlasts-its-fault.md) | A detour outlasts its fault |
 | [2501](2501-packed-lists-look-empty.md) | An operation saw empty lists in a part that came from a `KeyedLists` |
 | [2502](2502-list-walk-is-stale.md) | `for_each_list` gave lists from before its body's changes |
 | [2503](2503-update-here-beside-thread-handles.md) | A handler's `update_here` did not show beside thread handles |
@@ -559,7 +565,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2554](2554-rerun-overlooks-paused-hosts.md) | A rerun overlooked added hosts that were paused |
 | [2555](2555-joiner-ignores-the-jobs-waits.md) | A host that joined did not take the job's waits |
 | [2556](2556-convey-lack-aborts-all.md) | One process's lack of memory in an elastic `convey_t` aborted the job |
-| [2557](2557-orphans-of-a-killed-rank.md) | The workers of a killed rank failed a job that had recovered |
+| [2557](2557-orphans-of-a-killed-rank.md) | The workers of a killed rank fail a job that has recovered (open) |
 | [2558](2558-reader-sets-ref-path.md) | `ReadSlices` set `REF_PATH` for the whole program |
 | [2570](2570-a-resumable-call-runs-twice.md) | A resumable call runs again after its own commit |
 | [2571](2571-a-second-stage-never-runs.md) | A second stage with the same end never runs |
@@ -594,3 +600,8 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2633](2633-bridge-of-a-fresh-cut-is-evicted.md) | The only bridge is removed just after the paths have died (open) |
 | [2634](2634-aborted-program-takes-the-directory.md) | A run that only restores takes the directory from a running job (open) |
 | [2636](2636-change-before-the-first-run-is-repeated.md) | A retry repeats a change between the restore and the first plain phase (open) |
+| [2637](2637-replacement-mixes-phases.md) | A replacement still adds its first phase to the others' later one (open) |
+| [2638](2638-early-update-turns-the-undo-off.md) | An update before the first `run` turns the undo off for later ones (open) |
+| [2639](2639-value-of-this-attempt-is-undone.md) | A value that each attempt sets between two calls is put back (open) |
+| [2640](2640-restore-moves-the-keys-of-other-updates.md) | A restore moves the keys of another `Updates` (open) |
+| [2641](2641-replacement-that-knows-its-place.md) | A replacement that finds its own place is turned away (open) |

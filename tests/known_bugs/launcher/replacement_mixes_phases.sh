@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# Promise (docs/guarantees.md): a loss changes no result. One phase comes before the program's
+# run_with_recovery, in which a process is killed and replaced.
+# shellcheck disable=SC1091,SC2154
+source "$(dirname "$0")/common.bash"
+cat >case.py <<'END'
+import os, numpy as np, relay
+def count(job, sample):
+    if sample == 100 and job.generation == 0 and job.rank == 1:
+        os.kill(os.getpid(), 9)
+    updates = relay.Updates(job)
+    counts = relay.HashMap(updates)
+    counts.add(np.full(len(range(job.rank, 1200, job.size)), 7), sample)
+    updates.finish()
+    for total in counts.local_entries()[1]:
+        print(sample, total, flush=True)
+job = relay.Job.join()
+count(job, 1)
+job.run_with_recovery(lambda job: count(job, 100))
+END
+launch 60 -n 4 --emulate-nodes 4 --restart "$1" case.py >out
+awk '$2 != 1200 * $1' out | grep . && verdict 1 "BUG: a phase was done with a wrong total"
+grep -qx '100 120000' out || verdict 2 "the job gave no result"
+verdict 0 "OK: the totals are right"
