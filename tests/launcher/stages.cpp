@@ -19,7 +19,7 @@ using relay::Status;
 constexpr int keys = 1200;
 
 void die_once(const relay::Job& job) {
-  if (job.generation() == 0 && job.rank() == 1) std::raise(SIGKILL);
+  if (job.generation() == 0 && job.rank() == 1) (void)std::raise(SIGKILL);
 }
 
 void add_share(const relay::Job& job, relay::Array<long>& total, long amount) {
@@ -28,7 +28,7 @@ void add_share(const relay::Job& job, relay::Array<long>& total, long amount) {
 
 void print(relay::Array<long>& total) {
   if (const long* const sum = total.local().find(0)) fmt::print("total {}\n", *sum);
-  std::fflush(stdout);
+  (void)std::fflush(stdout);
 }
 
 bool count_sample(relay::Job& first, long amount, bool is_fatal) {
@@ -77,6 +77,6 @@ int main(int argc, char** argv) try {
 } catch (const relay::NotAdmitted&) {
   return 0;
 } catch (const std::exception& error) {
-  std::fputs(error.what(), stderr);
+  (void)std::fputs(error.what(), stderr);
   return 1;
 }
