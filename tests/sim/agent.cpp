@@ -141,11 +141,29 @@ void Agent::step() {
 
 void Agent::note_being_taken_along() {
   stage_.trace("agent {} is taken along", body_.id);
-  const auto has_lately_cut_it = [&](const Cut& cut) {
-    return cut.side_of_host[body_.host] != 0 && cut.end > stage_.now() - timeout;
+  bool has_leaver = false;
+  std::vector<int> staying;
+  for (const AgentRecord& record : cohort_->agents) {
+    const std::optional<AgentCore>& core = population_.agents[record.body->id]->core_;
+    if (record.ranks.empty() || (core && core->drain().is_taken_along())) continue;
+    const auto leaves = [&](Rank rank) { return cohort_->body_of(rank).must_leave; };
+    const bool is_leaver =
+        record.body->has_notice || std::ranges::all_of(record.ranks.ranks(), leaves);
+    has_leaver |= is_leaver;
+    if (!is_leaver) staying.push_back(record.body->host);
+  }
+  const auto were_lately_cut = [&](int host, int other) {
+    return std::ranges::any_of(stage_.paths.cuts(), [&](const Cut& cut) {
+      return cut.separates(host, other) && cut.end > stage_.now() - timeout;
+    });
   };
-  if (std::ranges::none_of(stage_.paths.cuts(), has_lately_cut_it))
-    stage_.report("Accuracy", "agent {} is taken along, though its paths work", body_.id);
+  const auto would_lose = [&](int other) {
+    return were_lately_cut(body_.host, other) && std::ranges::all_of(staying, [&](int third) {
+             return were_lately_cut(body_.host, third) || were_lately_cut(third, other);
+           });
+  };
+  if (!has_leaver || std::ranges::none_of(staying, would_lose))
+    stage_.report("Accuracy", "agent {} is taken along, though no leaver strands it", body_.id);
 }
 
 void Agent::follow_roster() {
