@@ -169,7 +169,6 @@ void Job::hand_over() {
 
 void Job::note_secured(const state::Store& store) {
   RecoveryFlags& flags = process_->recovery().flags();
-  if (flags.call == RecoveryCall::first) flags.call = RecoveryCall::first_restores;
   if (flags.call == RecoveryCall::later) flags.call = RecoveryCall::later_has_restored;
   const auto furthest = custody().furthest.lock();
   // A host with SIGTERM has little time, so it does not wait for its agent's next try.

@@ -120,8 +120,7 @@ std::optional<int> Job::set_max_regroups(std::optional<int> max_regroups) {
 void Job::restore_max_regroups(std::optional<int> outer_limit) {
   process_->recovery().set_max_regroups(outer_limit);
   if (outer_limit) return;
-  std::atomic<RecoveryCall>& call = process_->recovery().flags().call;
-  if (call != RecoveryCall::first_restores) call = RecoveryCall::later;
+  process_->recovery().flags().call = RecoveryCall::later;
   for (const std::weak_ptr<state::Store>& known : custody().stores) {
     if (const std::shared_ptr<state::Store> store = known.lock())
       store->has_outlived_its_attempt = true;

@@ -81,7 +81,7 @@ enum class Misfit : std::uint8_t {
 
 /// Which of its outermost calls of run_with_recovery() a process has come to. A newcomer begins
 /// with the first, and only a restore can tell that the others are in another.
-enum class RecoveryCall : std::uint8_t { first, first_restores, later, later_has_restored };
+enum class RecoveryCall : std::uint8_t { first, later, later_has_restored };
 
 /// How a process stands towards a regroup, and what its agent wants of the next.
 struct RecoveryFlags {

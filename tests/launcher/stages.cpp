@@ -1,6 +1,7 @@
 // Programs whose replacement starts at the top of main, where the others have long been.
 // Launch rank 1 is killed once. Rank 0 prints each total.
 //   samples  Three calls of run_with_recovery(), without a State.
+//   after    One call with a State, and then one without.
 //   setup    A broadcast, and then one call with a State.
 //   stages   Two calls on one Checkpoints, which each end with an all_reduce.
 #include <fmt/format.h>
@@ -65,6 +66,7 @@ bool run(std::string_view mode) {
     return count_sample(job, 1, false) && count_sample(job, 10, true) &&
            count_sample(job, 100, false);
   relay::Checkpoints checkpoints;
+  if (mode == "after") return count_rounds(job, checkpoints, 4) && count_sample(job, 10, true);
   if (mode == "setup")
     return relay::Collectives{job}.broadcast(1L) && count_rounds(job, checkpoints, 8);
   return count_rounds(job, checkpoints, 4) && count_rounds(job, checkpoints, 8);

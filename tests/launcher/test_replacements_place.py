@@ -17,6 +17,10 @@ class Replacement(unittest.TestCase):
     def test_is_not_admitted_to_a_later_phase_than_its_own(self):
         self.assertEqual(self.totals_of("samples", "--restart"), [1200, 12000, 120000])
 
+    def test_even_if_the_first_had_a_state(self):
+        self.assertEqual(self.totals_of("after", "--restart"), [4800, 12000])
+        self.assertNotIn("may not fit the job", self.errors)
+
     def test_nor_is_a_spare(self):
         self.assertEqual(self.totals_of("samples", "--spares", 1), [1200, 12000, 120000])
 
