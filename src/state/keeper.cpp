@@ -112,22 +112,33 @@ void Keeper::note_call(const Call& call) {
   may_call_break_off_ = false;
 }
 
+/// The body of a plain loop may go by values that each attempt sets anew, such as the job's size.
 void Keeper::undo_what_was_repeated(const Call& call, bool is_first_call) {
   const Manifest& last = committer_->last()->manifest;
   if (!call.is_resumable && is_first_call) {
-    has_adapted_state_ = call.end < phases() && find_changes(/*looks_for_writes=*/true).any();
+    has_adapted_state_ =
+        call.end < phases() && find_changes(/*looks_for_writes=*/true).of_containers > 0;
     return;
   }
   if (!has_begun(call, last) || (has_adapted_state_ && !call.is_resumable)) return;
   if (call.is_resumable) contents_->require_unchanged();
   // A program may skip many calls, and to find a write takes a pass over each container.
   const Changes changes = find_changes(/*looks_for_writes=*/is_first_call || call.end >= phases());
-  if (!changes.any()) return;
+  if (call.is_resumable ? !changes.any() : changes.of_containers == 0) return;
   if (job_.rank() == 0) {
-    os::log(os::LogLevel::info, "undoes what was done again before the call that ends with phase ",
-            call.end - 1, ", since the commit has that");
+    os::log(os::LogLevel::warn, "undoes the changes before the call that ends with phase ",
+            call.end - 1, ", since the last commit has those of an earlier attempt. To skip them, ",
+            "test phase() first");
   }
+  if (!call.is_resumable) return restore_containers();
   changes.of_containers > 0 ? restore() : contents_->values().load(detail::Reader{last.values});
+}
+
+void Keeper::restore_containers() {
+  Bytes values;
+  contents_->values().save(values);
+  restore();
+  contents_->values().load(detail::Reader{values});
 }
 
 Keeper::Changes Keeper::find_changes(bool looks_for_writes) {
@@ -167,11 +178,7 @@ void Keeper::run_feed(const detail::Feed& feed) {
       }
       store_->has_failed_replay = true;
     }
-    // They have what the program did to them before the call.
-    Bytes values;
-    contents_->values().save(values);
-    restore();
-    contents_->values().load(detail::Reader{values});
+    restore_containers();
   }
   follow_commit();
 }

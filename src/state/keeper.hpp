@@ -55,6 +55,8 @@ class Keeper {
   /// If the containers have half of a phase, it is misuse to use them outside run_resumable().
   void close_half_of_phase();
   void open_parts();
+  /// The values keep what the program has done to them since the restore.
+  void restore_containers();
   /// By how many processes have found any.
   struct Changes {
     std::uint64_t of_containers = 0;
@@ -77,7 +79,7 @@ class Keeper {
   std::unique_ptr<Committer> committer_;
   Call call_;
   bool may_call_break_off_ = false;
-  /// The program has changed its restored state before its first run(), as it may on purpose.
+  /// The program has changed its restored containers before its first run(), as it may on purpose.
   bool has_adapted_state_ = false;
   /// The best guess at what a commit costs, before any trial.
   Duration last_cost_{};

@@ -239,7 +239,8 @@ class ToleranceTest : public testing::Test {
     int fatal = 0;
     for (int draw = 0; draw < draws; ++draw) {
       std::ranges::shuffle(is_lost, random_);
-      fatal += std::ranges::any_of(units, [&](const Unit& one) { return one.is_lost(is_lost); });
+      if (std::ranges::any_of(units, [&](const Unit& one) { return one.is_lost(is_lost); }))
+        ++fatal;
     }
     return static_cast<double>(fatal) / draws;
   }
