@@ -26,7 +26,8 @@ After a loss the start was cut for other owners. The next commit of slices carri
 Half a phase of formats 1 to 5 has no start. Its containers are closed until the call, by a mark in each part. A reference from before the restore gets past that, and a write through one is refused at the call.
 
 **What precedes a call that is skipped or was begun** is in the commit already, and a retry does it again. The commit records the call that made it, and that call restores once more if anything has changed.
-The code before a first plain `run` is left alone, since it may adapt the state to the new job on purpose.
+The code before a first plain `run` is left alone, since it may adapt the state to the new job on purpose. If it changes a container, later plain loops undo nothing either.
+Before a plain loop only containers are undone. To undo the values too was tried, and a tester found a right program that it broke: each attempt set a stride to the job's size.
 
 ## What it costs
 

@@ -159,6 +159,8 @@ def use_the_job_in_a_slice():
     state = relay.State(relay.Checkpoints(), updates)
     with raises(relay.MisuseError, "which phase it is"):
         state.run_resumable(counts, 1, lambda number, add: add(number))
+    with raises(relay.MisuseError, "call restore"):
+        state.commit()
     state.restore()
     kept = []
     state.run_resumable(counts, 1, lambda number, add: kept.append(add), phase=0)

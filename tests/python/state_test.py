@@ -348,10 +348,12 @@ class State(unittest.TestCase):
             for _ in range(2):
                 counts.local[:] += 1
                 state.commit()
+            for _ in state.phases(9):
+                break
+            assert not list(state.phases(2))
             with contextlib.suppress(KeyError):
                 for _ in state.phases(9):
                     raise KeyError
-            assert not list(state.phases(2))
             state.run_resumable(counts, 1, lambda _slice, add: add(0), phase=2)
             for _ in state.phases(9):
                 break

@@ -186,15 +186,16 @@ TEST_F(Resuming, OrAQuestionToAGather) {
     relay::Gather lookup{phases, weights};
     relay::State state{checkpoints, phases};
     if (state.restore() == Status::failed) return Status::failed;
-    if (resume(state, counts, [&](Word slice) { lookup.ask(slice); }) == Status::failed)
-      return Status::failed;
-    Word has_asked = 0;
-    try {
-      static_cast<void>(lookup.take_answers());
-    } catch (const relay::MisuseError&) {
-      has_asked = 1;
-    }
-    EXPECT_GT(relay::Collectives{phases.job()}.all_reduce(has_asked), 0);
+    Word asked = 0;
+    const auto ask = [&](Word slice) {
+      lookup.ask(slice);
+      ++asked;
+    };
+    if (resume(state, counts, ask) == Status::failed) return Status::failed;
+    const auto take = [&] { return lookup.take_answers(); };
+    EXPECT_THAT(
+        take, testing::ThrowsMessage<relay::MisuseError>(testing::HasSubstr("before the commit")));
+    EXPECT_EQ(relay::Collectives{phases.job()}.all_reduce(asked), slices);
     return Status::done;
   }));
   expect_made_again(slices);

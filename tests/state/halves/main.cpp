@@ -202,19 +202,19 @@ class Attempt {
     report(total(other.local()) + attempts);
   }
 
-  /// The same between a resumable call and a plain loop.
+  /// The same between a resumable call and a plain loop, whose values are left alone.
   void between() {
     relay::Array<Word> counts{updates_, 1};
-    Word turns = 0;
-    relay::State state{checkpoints_, updates_, turns};
+    int size = 0;
+    relay::State state{checkpoints_, updates_, size};
     require(state.run_resumable(
         Phase{0}, slices, [](Word, auto& all) { all.add(0, 1); }, counts));
     counts.local().for_each([](Word /*index*/, Word& count) { count *= 2; });
-    ++turns;
+    size = job_.size();
     require(state.run(3, [&](Word phase) {
       if (phase == 2) pass(slices);
     }));
-    report(total(counts.local()) + turns);
+    report(total(counts.local()) + (size == job_.size() ? 1 : 0));
   }
 
   void struck_off() {
