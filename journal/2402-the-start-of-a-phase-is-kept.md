@@ -39,5 +39,6 @@ Before a plain loop only containers are undone. To undo the values too was tried
 
 - An argument that is computed from the containers before an `Until` differs in a retry that begins at a later round. To compare the arguments would refuse right programs, which pass ranks, sizes and paths, and a phase that has ended can't start again.
 - In a loop over `Phase{state.phase()}`, a change after the call is not made again. Survivors notice that and refuse. A drain at that commit or a new job can't, and a calm run can't tell it from a change before the next call.
-- Python's `phases()` may be left by `break`, and the next loop may have the same end. To know a loop by its end then undid a step that no commit had, which a tester found. So only a loop that has run to its end undoes anything.
+- Python's `phases()` may be left by `break`, and the next loop may have the same end. To know a loop by its end then undid a step that no commit had, which a tester found. So `phases()` undoes nothing.
+- Nor does a plain loop that is skipped. Its epoch turned away replacements that skipped their way to the stage at which the survivors began.
 - A plain `commit()` has no call that a retry would skip, so nothing undoes what precedes it.

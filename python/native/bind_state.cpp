@@ -169,7 +169,8 @@ class StateHandle {
       keeping->digest = digest;
       if (state::StateAccess::begin_loop(keeping->state, end, is_resumable) == Status::failed)
         throw JobFailed{phases->updates.job().failure().value()};
-      if (end > 0 && state::StateAccess::may_repeat_work(keeping->state)) phases->is_open = false;
+      // A resumable loop that is skipped has finished the phase, and any other is about to.
+      if (is_resumable && end > 0) phases->is_open = false;
       return keeping->values;
     });
   }

@@ -19,12 +19,13 @@ void enter_into(Custody& custody, const std::shared_ptr<Store>& store) {
   custody.stores.push_back(store);
 }
 
-/// Whether the commit has a phase of that call. A plain loop may also have none, to tell the job
-/// that the program's own commits were the last.
+/// Whether the commit has a phase of that call. A plain loop counts only if it has phases left,
+/// since a process may pass over one that others skip.
 bool has_begun(const Call& call, const Manifest& commit) {
-  if (call.end < commit.phases || call.end == commit.call.end) return true;
-  const bool is_amid_call = commit.call.is_resumable && commit.call.end > commit.phases;
-  return call.is_resumable && (call.end == commit.phases || is_amid_call);
+  const bool is_amid_call =
+      commit.call.is_resumable == call.is_resumable && commit.call.end > commit.phases;
+  return call.is_resumable ? call.end <= commit.phases || is_amid_call
+                           : is_amid_call && call.end == commit.call.end;
 }
 
 }  // namespace
@@ -101,7 +102,7 @@ void Keeper::commit(bool ends_a_body) {
       (!last.half_done.empty() && !find_changes(/*looks_for_writes=*/true).any()))
     throw MisuseError(SliceLog::must_resume_alike);
   forecast_.end_phase();
-  const bool is_of_call = ends_a_body && (!may_call_break_off_ || phases() + 1 == call_.end);
+  const bool is_of_call = ends_a_body && !may_call_break_off_;
   commit_phase(is_of_call ? call_ : Call{});
   follow_commit();
 }
@@ -112,19 +113,22 @@ void Keeper::note_call(const Call& call) {
   may_call_break_off_ = false;
 }
 
+bool Keeper::may_have_repeated(const Call& call, bool is_first_call) {
+  if (has_begun(call, committer_->last()->manifest)) return true;
+  if (is_first_call && call.end <= phases())
+    has_adapted_state_ = has_own_containers_changed(/*looks_for_writes=*/true);
+  return false;
+}
+
 /// The body of a plain loop may go by values that each attempt sets anew, such as the job's size.
 void Keeper::undo_what_was_repeated(const Call& call, bool is_first_call) {
   const Manifest& last = committer_->last()->manifest;
-  if (!call.is_resumable && is_first_call) {
-    has_adapted_state_ =
-        call.end < phases() && find_changes(/*looks_for_writes=*/true).of_containers > 0;
-    return;
-  }
-  if (!has_begun(call, last) || (has_adapted_state_ && !call.is_resumable)) return;
+  has_adapted_state_ |= is_first_call && !call.is_resumable;
   if (call.is_resumable) contents_->require_unchanged();
   // A program may skip many calls, and to find a write takes a pass over each container.
   const Changes changes = find_changes(/*looks_for_writes=*/is_first_call || call.end >= phases());
-  if (call.is_resumable ? !changes.any() : changes.of_containers == 0) return;
+  if (call.is_resumable ? !changes.any() : changes.of_containers == 0 || changes.on_purpose > 0)
+    return;
   if (job_.rank() == 0) {
     os::log(os::LogLevel::warn, "undoes the changes before the call that ends with phase ",
             call.end - 1, ", since the last commit has those of an earlier attempt. To skip them, ",
@@ -141,18 +145,23 @@ void Keeper::restore_containers() {
   contents_->values().load(detail::Reader{values});
 }
 
-Keeper::Changes Keeper::find_changes(bool looks_for_writes) {
+bool Keeper::has_own_containers_changed(bool looks_for_writes) {
   const auto has_changed = [&](std::size_t container) {
     return looks_for_writes ? !committer_->is_as_committed(container)
                             : committer_->has_sent_updates(container);
   };
-  Changes changes;
-  job_.show_life_during([&] {
-    contents_->find_new_parts();
-    changes.of_containers = std::ranges::any_of(contents_->containers(), has_changed) ? 1 : 0;
-    changes.of_values =
-        contents_->digest_of_values() != checksum_of(committer_->last()->manifest.values) ? 1 : 0;
-  });
+  contents_->find_new_parts();
+  bool has_any = false;
+  job_.show_life_during(
+      [&] { has_any = std::ranges::any_of(contents_->containers(), has_changed); });
+  return has_any;
+}
+
+Keeper::Changes Keeper::find_changes(bool looks_for_writes) {
+  const Bytes& committed = committer_->last()->manifest.values;
+  Changes changes{.of_containers = has_own_containers_changed(looks_for_writes) ? 1U : 0U,
+                  .of_values = contents_->digest_of_values() != checksum_of(committed) ? 1U : 0U,
+                  .on_purpose = has_adapted_state_ ? 1U : 0U};
   exchange_.add_up_words(std::as_writable_bytes(std::span{&changes, 1}));
   return changes;
 }

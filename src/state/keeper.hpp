@@ -27,10 +27,12 @@ class Keeper {
   void commit(bool ends_a_body);
   /// For the phases that are committed from now on, other than by the program's own commit().
   void note_call(const Call& call);
-  /// Another call with the same end may then follow, so only its last commit is known as its own.
+  /// Another call with the same end may then follow, so no commit is known as its own.
   void note_that_call_may_break_off() { may_call_break_off_ = true; }
   /// Call it if nothing has been committed since the restore. If an earlier attempt has got through
-  /// that call's first phase, the commit has all that precedes the call. It undoes the repetition.
+  /// that call's first phase, the commit has all that precedes the call. It takes no epoch.
+  bool may_have_repeated(const Call& call, bool is_first_call);
+  /// If so, all call this.
   void undo_what_was_repeated(const Call& call, bool is_first_call);
   /// Runs a resumable phase and commits it.
   void run_feed(const detail::Feed& feed);
@@ -61,9 +63,12 @@ class Keeper {
   struct Changes {
     std::uint64_t of_containers = 0;
     std::uint64_t of_values = 0;
+    /// See has_adapted_state_.
+    std::uint64_t on_purpose = 0;
 
     bool any() const { return of_containers + of_values > 0; }
   };
+  bool has_own_containers_changed(bool looks_for_writes);
   /// An epoch. They are those since the last commit or restore.
   Changes find_changes(bool looks_for_writes);
   void commit_phase(const Call& call);
@@ -79,7 +84,7 @@ class Keeper {
   std::unique_ptr<Committer> committer_;
   Call call_;
   bool may_call_break_off_ = false;
-  /// The program has changed its restored containers before its first run(), as it may on purpose.
+  /// The program may have changed its restored containers before its first run(), on purpose.
   bool has_adapted_state_ = false;
   /// The best guess at what a commit costs, before any trial.
   Duration last_cost_{};

@@ -131,7 +131,8 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
   if (end > reached) {
     const state::Call begun{end, is_resumable};
     keeper_->note_call(begun);
-    if (!may_repeat_work()) return Status::done;
+    if (!may_repeat_work() || !keeper_->may_have_repeated(begun, end_of_calls_ == 0))
+      return Status::done;
     return finish_phase_and([&] { keeper_->undo_what_was_repeated(begun, end_of_calls_ == 0); });
   }
   return finish_phase_and([&] {

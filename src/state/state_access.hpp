@@ -8,8 +8,6 @@ namespace relay::state {
 
 struct StateAccess {
   static Status begin_loop(State& state, std::uint64_t end, bool is_resumable);
-  /// If so, begin_loop() finishes any open phase.
-  static bool may_repeat_work(const State& state) { return state.may_repeat_work(); }
   static void begin_body(State& state) { state.begin_body(); }
   /// It commits.
   static Status end_body(State& state) { return state.end_body(); }
