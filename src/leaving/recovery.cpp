@@ -89,14 +89,16 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
   while (attempt() != Status::done) {
     if (generation_->departure) return generation_->departure;
     Failure failure = await_failure();
-    const bool speaks = speaks_of(failure, rank());
+    const auto say = [&, speaks = speaks_of(failure, rank())](const std::string& line) {
+      if (speaks) report(options, line);
+    };
     const Verdict verdict = generation_->ledger.verdict().value();
     const int regroups = regroups_without_progress(*generation_, verdict);
     std::optional<std::string> ending;
     if (!is_orderly(verdict.cause, generation_->roster.begins_with_hand_over))
       ending = why_not_retry(failure.reason, regroups, limit_in_force(options.max_regroups));
     if (!ending) {
-      if (speaks) report(options, failure.message + ". Regrouping to start again");
+      say(failure.message + ". Regrouping to start again");
       try {
         if (auto departure = regroup_or_leave(options.regrouping)) return departure;
         continue;
@@ -105,7 +107,7 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
       }
     }
     failure.message += *ending;
-    if (speaks) report(options, failure.message);
+    say(failure.message);
     return failure;
   }
   note_progress();
