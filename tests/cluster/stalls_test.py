@@ -230,14 +230,14 @@ class DroppedHello(Hosts):
             while self.launchers[0].poll() is None:
                 seen = re.findall(r" backoff:(\d+)", shell(f"ss -tniH dport = :{FIRST_PORT + 1}"))
                 doublings = max([doublings, *map(int, seen)])
-                time.sleep(0.2)
+                # A call is replaced soon after its first retry, so rare looks may miss every one.
+                time.sleep(0.02)
             dropped = int(re.search(r"packets (\d+)", shell("nft list table inet hellos"))[1])
         result = programs.finish(self.launchers[0])
         self.assertIn("lost rank", result.stdout + result.stderr)
-        # A call is replaced soon after its first retry, so the looks may miss every one. The two
-        # links' first tries are two packets.
+        # The two links' first tries are two packets.
         self.assertGreater(dropped, 2)
-        self.assertLess(doublings, 6)
+        self.assertIn(doublings, range(1, 6))
 
     def test_has_it_named_when_that_is_promised(self):
         # The timeout is long, so that a busy machine's delay can't be mistaken for a second one.
