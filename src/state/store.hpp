@@ -10,6 +10,7 @@
 #include <optional>
 #include <string>
 #include <tuple>
+#include <type_traits>
 #include <vector>
 
 #include "relay/base/rank.hpp"
@@ -60,11 +61,13 @@ struct Call {
   /// It runs no phase from this one on.
   std::uint64_t end = 0;
   bool is_resumable = false;
-
-  static auto fields(auto& self) { return std::tie(self.end, self.is_resumable); }
 };
 
-/// The same in every process.
+static_assert(std::has_unique_object_representations_v<Piece> &&
+              std::has_unique_object_representations_v<WitnessSlice>);
+
+/// The same in every process, byte for byte. A plain struct is encoded whole, so one with padding
+/// must be taken apart in fields().
 struct Manifest {
   /// Later commits have higher ones, whether or not the earlier were done.
   std::uint64_t serial = 0;
@@ -107,7 +110,7 @@ struct Manifest {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
                     self.names, self.operations, self.value_names, self.pieces, self.is_plain,
-                    self.later, self.nodes, self.call);
+                    self.later, self.nodes, self.call.end, self.call.is_resumable);
   }
 
   /// Its place among the containers.
