@@ -2,7 +2,7 @@
 
 **Found by** a model that tested the last mends.
 
-**How it shows.** A replacement starts at the top of `main`. It can add an earlier phase to the others' present one, if the program has phases without a `State` outside `run_with_recovery`, in a loop around `regroup()`, or after a call that has a `State`. The answer is then wrong.
+**How it shows.** A replacement starts at the top of `main`. It can add an earlier phase to the others' present one, if the program has phases without a `State` outside `run_with_recovery`, or in a loop around `regroup()`. The answer is then wrong.
 One kill under `--restart` gave 90,300 for 120,000, with exit code 0.
 
 **Not mended.** The cause comes from reading, and no fix has been tried.

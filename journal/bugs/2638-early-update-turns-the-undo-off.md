@@ -1,11 +1,11 @@
-# Bug 2638: an update before the first `run` turns the undo off for later ones
+# Bug 2638: a retry repeats a change between two plain loops
 
 **Found by** a model that tested the last mends.
 
-**How it shows.** If anything is updated between `restore()` and the first `run`, a retry repeats the changes between later plain calls too. The answer is then wrong.
+**How it shows.** A retry repeats a change that precedes a later `run` or `phases()`. It is undone only for containers in C++, if that `run` is unfinished and nothing was updated before the first. The answer is then wrong.
 One kill gave 43, where a calm run gives 22, with exit code 0.
 
 **Not mended.** The cause comes from reading, and no fix has been tried.
-`Keeper::undo_what_was_repeated` sets `has_adapted_state_`, and then returns before every later plain call. It should go by each container's digest.
+`Keeper::undo_what_was_repeated` can't tell a repeat from a change that each attempt needs, so it undoes little before a plain call. It could go by a digest of each container and of the values at the call.
 
 **Case.** `tests/known_bugs/state/early_update_turns_the_undo_off.sh`.

@@ -2,10 +2,10 @@
 
 **Found by** a model that tested the last mends.
 
-**How it shows.** A replacement is turned away if it skips a first `run_with_recovery`, or skips through plain calls of a `State` that the survivors' retry leaves out. The job goes on without it.
-The answer is right, but the job shrinks with each loss. 54538ec7 admitted both.
+**How it shows.** A replacement is turned away if it skips a first `run_with_recovery`. The job goes on without it.
+The answer is right, but the job shrinks with each loss. 54538ec7 admitted it.
 
 **Not mended.** The cause comes from reading, and no fix has been tried.
-`is_beyond_newcomers` has no way to opt out, and a skipped plain call now makes an epoch for its undo. That epoch should come at the first call that is not skipped.
+`is_beyond_newcomers` takes every newcomer to begin with the first call. A program needs a way to say that it knows its place.
 
 **Case.** `tests/known_bugs/launcher/replacement_that_knows_its_place.sh`.

@@ -601,7 +601,6 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2634](2634-aborted-program-takes-the-directory.md) | A run that only restores takes the directory from a running job (open) |
 | [2636](2636-change-before-the-first-run-is-repeated.md) | A retry repeats a change between the restore and the first plain phase (open) |
 | [2637](2637-replacement-mixes-phases.md) | A replacement still adds its first phase to the others' later one (open) |
-| [2638](2638-early-update-turns-the-undo-off.md) | An update before the first `run` turns the undo off for later ones (open) |
-| [2639](2639-value-of-this-attempt-is-undone.md) | A value that each attempt sets between two calls is put back (open) |
+| [2638](2638-early-update-turns-the-undo-off.md) | A retry repeats a change between two plain loops (open) |
 | [2640](2640-restore-moves-the-keys-of-other-updates.md) | A restore moves the keys of another `Updates` (open) |
 | [2641](2641-replacement-that-knows-its-place.md) | A replacement that finds its own place is turned away (open) |

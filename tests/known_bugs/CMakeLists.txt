@@ -56,7 +56,6 @@ add_known_bug_script(2632 hosts/crash_at_the_only_bridge.sh)
 add_known_bug_script(2632 hosts/only_bridge_leaves.sh)
 add_known_bug_script(2633 hosts/bridge_of_a_fresh_cut_is_evicted.sh)
 add_known_bug_script(2638 state/early_update_turns_the_undo_off.sh)
-add_known_bug_script(2639 state/value_of_this_attempt_is_undone.sh)
 add_known_bug_script(2640 state/restore_moves_the_keys_of_other_updates.sh)
 # It needs the machine to itself.
 set_tests_properties(known_bugs.65-many_agents_told_late
