@@ -36,7 +36,7 @@ Namespaces on two cores of a busy machine, in single runs. The agents' own calls
 | A split of 10 hosts: one host's calls to thirds in 20 s | 284 | 11 | |
 | A split of 128 | Not told in 185 s | Not told in 75 s | Told after 34 s |
 | One link of 48 at 250 kbit/s: epochs in 40 s | 0 | 4 | 5 |
-| Two of three racks of 30 are parted | A rack is lost | Goes on after 33 s | After 24 s |
+| Two of three racks of 30 are parted | A rack is lost | Goes on after 33 s | After 24 and 28 s |
 | The same, but only large packets are lost | | | Goes on within 12 s |
 | A new conveyor among 100, one at 500 kbit/s: the first epoch | | 31 s | 21 s, with fewer questions |
 
@@ -44,6 +44,7 @@ Namespaces on two cores of a busy machine, in single runs. The agents' own calls
 
 - The questions themselves filled a slow link. A call now rests for four times the usual delay between two. We thought that such a path had always kept the clock from reaching the timeout, but a test showed no such hang before.
 - Direct calls on a dead path took their turns in the budget's line, and calls through a full third waited 24 s behind them. Hence the scout.
+- `cluster.healing.SlowNetwork` failed in 1 run of 30. A detour was distrusted between two answers of the agent, which came sooner than its own could. It now gets two round trips, and a call reports nobody on other calls' failures alone.
 
 ## What it costs
 

@@ -1,6 +1,7 @@
 // Programs whose replacement starts at the top of main, where the others have long been.
 // Launch rank 1 is killed once. Rank 0 prints each total.
 //   samples  Three calls of run_with_recovery(), without a State.
+//   after    One call with a State, and then one without.
 //   setup    A broadcast, and then one call with a State.
 //   stages   Two calls on one Checkpoints, which each end with an all_reduce.
 #include <fmt/format.h>
@@ -19,7 +20,7 @@ using relay::Status;
 constexpr int keys = 1200;
 
 void die_once(const relay::Job& job) {
-  if (job.generation() == 0 && job.rank() == 1) std::raise(SIGKILL);
+  if (job.generation() == 0 && job.rank() == 1) (void)std::raise(SIGKILL);
 }
 
 void add_share(const relay::Job& job, relay::Array<long>& total, long amount) {
@@ -28,7 +29,7 @@ void add_share(const relay::Job& job, relay::Array<long>& total, long amount) {
 
 void print(relay::Array<long>& total) {
   if (const long* const sum = total.local().find(0)) fmt::print("total {}\n", *sum);
-  std::fflush(stdout);
+  (void)std::fflush(stdout);
 }
 
 bool count_sample(relay::Job& first, long amount, bool is_fatal) {
@@ -65,6 +66,7 @@ bool run(std::string_view mode) {
     return count_sample(job, 1, false) && count_sample(job, 10, true) &&
            count_sample(job, 100, false);
   relay::Checkpoints checkpoints;
+  if (mode == "after") return count_rounds(job, checkpoints, 4) && count_sample(job, 10, true);
   if (mode == "setup")
     return relay::Collectives{job}.broadcast(1L) && count_rounds(job, checkpoints, 8);
   return count_rounds(job, checkpoints, 4) && count_rounds(job, checkpoints, 8);
@@ -77,6 +79,6 @@ int main(int argc, char** argv) try {
 } catch (const relay::NotAdmitted&) {
   return 0;
 } catch (const std::exception& error) {
-  std::fputs(error.what(), stderr);
+  (void)std::fputs(error.what(), stderr);
   return 1;
 }
