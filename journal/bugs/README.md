@@ -571,6 +571,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2571](2571-a-second-stage-never-runs.md) | A second stage with the same end never runs |
 | [2572](2572-a-captured-total-is-short.md) | A total that slices keep in a captured variable is short after a loss |
 | [2573](2573-python-slices-values-are-dropped.md) | What Python's slices write to the values is left out of the commit |
+| [2574](2574-padding-in-a-manifest.md) | Padding in a manifest made equal states differ |
 | [2600](2600-few-descriptors-hang-the-job.md) | A process with few descriptors left hangs the job after a regroup (open) |
 | [2601](2601-many-slices-crawl.md) | A phase of millions of slices crawls once one process lags (open) |
 | [2603](2603-notice-fails-the-last-collective.md) | A notice fails a collective that follows `run_with_recovery` (open) |
