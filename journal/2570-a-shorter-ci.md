@@ -24,6 +24,11 @@ These are single runs, side by side on a busy machine. Users' programs gain the 
 
 **Clones shared no cache.** ccache hashed whole paths, so a second clone on one machine compiled everything again. `scripts/test` now sets its base folder. A fresh machine gains nothing from that.
 
+## What is left
+
+The release stage's tests alone took about 20 minutes, in a run that shared the machine at its start, and kept all cores busy. The simulators are nearly a third of that.
+So the linters get little time beside them, and the whole is not yet known to be under 35 minutes on a fresh machine.
+
 ## Not done
 
 - Linting headers only through the files that include them would save about 380 runs of clang-tidy. Its analyzer looks only at the main file's functions, so that would check less.

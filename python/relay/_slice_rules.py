@@ -31,13 +31,14 @@ def require_no_outer_assignment(make: Any) -> None:
 
 def _functions_of(value: Any, is_called: bool = True) -> Iterator[types.FunctionType]:
     """What runs if `value` is called. Other objects are looked into only if that is certain."""
-    if type(value) is types.FunctionType:
+    kind = type(value)  # isinstance() would wake a lazy proxy.
+    if kind is types.FunctionType:
         yield value
         # A decorator's wrapper may be of another module.
         yield from _functions_of(value.__dict__.get("__wrapped__"), is_called=False)
-    elif type(value) is types.MethodType:
+    elif kind is types.MethodType:
         yield from _functions_of(value.__func__)
-    elif type(value) is functools.partial:
+    elif kind is functools.partial:
         yield from _functions_of(value.func)
     elif is_called:
         yield from _functions_of(inspect.getattr_static(value, "__call__", None), is_called=False)
