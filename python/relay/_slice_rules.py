@@ -32,13 +32,13 @@ def require_no_outer_assignment(make: Any) -> None:
 def _functions_of(value: Any, is_called: bool = True) -> Iterator[types.FunctionType]:
     """What runs if `value` is called. Other objects are looked into only if that is certain."""
     kind = type(value)  # isinstance() would wake a lazy proxy.
-    if kind is types.FunctionType:
+    if issubclass(kind, types.FunctionType):
         yield value
         # A decorator's wrapper may be of another module.
         yield from _functions_of(value.__dict__.get("__wrapped__"), is_called=False)
-    elif kind is types.MethodType:
+    elif issubclass(kind, types.MethodType):
         yield from _functions_of(value.__func__)
-    elif kind is functools.partial:
+    elif issubclass(kind, functools.partial):
         yield from _functions_of(value.func)
     elif is_called:
         yield from _functions_of(inspect.getattr_static(value, "__call__", None), is_called=False)
