@@ -8,4 +8,4 @@
 
 **Fix.** A newcomer throws `os::LacksInput`, and a lack of descriptors is `os::Exhausted`. Both cost only that process. `errno` tells htslib's lack of memory from damage. The reader raises the work flag.
 
-**Test.** `assembly.libraries.Slices`, for the copy and the descriptor. The other three were checked only by their finder's scripts.
+**Test.** `assembly.libraries.Slices` for the copy, and `FewDescriptors` beside it, which the sanitizers can't run. The other three were checked only by their finder's scripts.

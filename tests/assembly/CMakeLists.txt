@@ -13,6 +13,8 @@ function(add_assembly_tests labels file)
 endfunction()
 
 add_assembly_tests("kmer;sanitize" libraries Slices Paths)
+# A sanitizer needs descriptors of its own.
+add_assembly_tests(kmer libraries FewDescriptors)
 
 # The drill replaces operator new, as the sanitizers do.
 if(NOT RELAY_SANITIZE)

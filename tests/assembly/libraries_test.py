@@ -134,11 +134,6 @@ class Slices(unittest.TestCase):
         self.assertIn("cannot open a.gz", result.stderr)
         self.assertEqual(len(result.stdout.splitlines()), 1 + len(self.many))
 
-    def test_so_does_a_process_that_is_refused_a_descriptor(self):
-        result = self.attempt({"a.fa": b">0\nACGT\n"}, 5000, IN_A_STATE="1", NO_DESCRIPTORS="1")
-        self.assertIn("Too many open files", result.stderr)
-        self.assertEqual(result.stdout.splitlines()[1:], ["0 0 ACGT"], result.stderr)
-
     def test_so_does_one_whose_copy_differs_only_in_the_middle(self):
         text = fastq(self.many[:500])
         for host in "012":
@@ -151,6 +146,15 @@ class Slices(unittest.TestCase):
                               AFTER_OPEN="mv next a.fq; kill -9 $PPID")
         self.assertIn("changed during the run", result.stderr)
         self.assertEqual(len(result.stdout.splitlines()), 1 + 500, result.stderr)
+
+
+class FewDescriptors(unittest.TestCase):
+    setUp, attempt = Slices.setUp, Slices.attempt
+
+    def test_a_process_that_is_refused_one_costs_only_itself(self):
+        result = self.attempt({"a.fa": b">0\nACGT\n"}, 5000, IN_A_STATE="1", NO_DESCRIPTORS="1")
+        self.assertIn("Too many open files", result.stderr)
+        self.assertEqual(result.stdout.splitlines()[1:], ["0 0 ACGT"], result.stderr)
 
 
 class Paths(unittest.TestCase):
