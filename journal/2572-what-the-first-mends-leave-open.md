@@ -17,7 +17,7 @@ These mends answer the cases that were found at 54538ec7 among wrong answers, lo
 A total in a global is still short after a loss, and the witness sees only 1,024 updates of one slice.
 Not attempted either: the choice of dead paths' ends across generations, a `Checkpoints` that is made inside the retried function, and the loss of all holders during a catch-up.
 
-Two mends made something else worse, and stay because the old bug was a silent wrong answer: 2640, which throws, and 2641, which leaves a job smaller.
+Three mends made something else worse, and stay because the old bug was a silent wrong answer: 2640, which throws, 2641, which leaves a job smaller, and 2642, which refuses a right program.
 
 ## What the testers found
 

@@ -605,3 +605,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2638](2638-early-update-turns-the-undo-off.md) | A retry repeats a change between two plain loops (open) |
 | [2640](2640-restore-moves-the-keys-of-other-updates.md) | A restore moves the keys of another `Updates` (open) |
 | [2641](2641-replacement-that-knows-its-place.md) | A replacement that finds its own place is turned away (open) |
+| [2642](2642-leavers-with-an-earlier-end.md) | Processes that give `run` different ends are refused (open) |

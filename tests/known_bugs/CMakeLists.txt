@@ -57,6 +57,7 @@ add_known_bug_script(2632 hosts/only_bridge_leaves.sh)
 add_known_bug_script(2633 hosts/bridge_of_a_fresh_cut_is_evicted.sh)
 add_known_bug_script(2638 state/early_update_turns_the_undo_off.sh)
 add_known_bug_script(2640 state/restore_moves_the_keys_of_other_updates.sh)
+add_known_bug_script(2642 state/leavers_with_an_earlier_end.sh)
 # It needs the machine to itself.
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON LABELS campaign)
