@@ -11,6 +11,7 @@ from relay.errors import MisuseError
 from relay.job import Job
 
 _WIDEST = {"b": np.int64, "i": np.int64, "u": np.uint64, "f": np.float64}
+_LOW_HALF = 2**32 - 1
 
 
 class Collectives:
@@ -36,33 +37,68 @@ class Collectives:
         return [_decode(encoded) for encoded in self._native.all_gather(_encode(value))]
 
     def all_reduce(self, value: Any, operation: str = "add") -> Any:
-        """Combines all values by "add", "min" or "max", element by element, in 64 bits."""
+        """Combines all values by "add", "min" or "max", element by element.
+
+        A sum of integers is exact, or raises OverflowError if no array of 64 bits holds it. Only
+        one of NumPy's uint64 wraps around.
+        """
         if operation not in ("add", "min", "max"):
             raise ValueError(f'give "add", "min" or "max" as the operation, not {operation!r}')
         return self._reduce(value, operation)
 
     def prefix_sum(self, value: Any) -> Any:
-        """The sum over the lower ranks, in 64 bits. It is zero in rank 0."""
+        """The sum over the lower ranks, as all_reduce() makes it. It is zero in rank 0."""
         return self._reduce(value, "prefix_sum")
 
     def _reduce(self, value: Any, operation: str) -> Any:
-        array = _arguments.as_array(value)
-        if array.dtype.kind not in _WIDEST or array.dtype.itemsize > 8:
-            raise TypeError(f"give integers or floats of at most 64 bits, not {array.dtype}")
-        dtype = np.dtype(_WIDEST[array.dtype.kind])
-        is_float = dtype.kind == "f"
+        given = _arguments.as_array(value)
+        if given.dtype.kind not in _WIDEST or given.dtype.itemsize > 8:
+            raise TypeError(f"give integers or floats of at most 64 bits, not {given.dtype}")
+        array = given.astype(_WIDEST[given.dtype.kind])
+        is_float = array.dtype.kind == "f"
         sign = _native.Sign.either if is_float else _sign_of(value, array)
-        result, sign = self._native.reduce(array.astype(dtype).tobytes(), is_float, sign,
-                                           str(array.shape), operation)
-        if operation == "prefix_sum" and not is_float:
-            # That was the sign of the lower ranks only.
-            _, sign = self._native.reduce(b"", False, _sign_of(value, array), "signs", "add")
-        if sign == _native.Sign.both:
-            raise MisuseError("some processes gave signed integers and others unsigned ones, and "
-                              "no dtype holds both. Give the same dtype in every process")
-        if sign == _native.Sign.is_unsigned:
-            dtype = np.dtype(np.uint64)
-        return _value_of(result, dtype, array.shape)
+        if not is_float and operation not in ("min", "max"):
+            wraps = hasattr(value, "dtype") and given.dtype.kind == "u" and given.itemsize == 8
+            return self._add_integers(array, sign, wraps, operation)
+        result, sign = self._native.reduce(array.tobytes(), is_float, sign, str(array.shape),
+                                           operation)
+        return _value_of(result, array.dtype if is_float else _dtype_of(sign), array.shape)
+
+    def _add_integers(self, array: np.ndarray, own_sign: Any, wraps: bool, operation: str) -> Any:
+        def combine(numbers: Any, what: str, how: str) -> tuple[np.ndarray, Any]:
+            result, sign = self._native.reduce(np.array(numbers, np.int64).tobytes(), False,
+                                               own_sign, what, how)
+            return np.frombuffer(result, np.int64), sign
+
+        # Each half has 32 bits to spare.
+        flat = array.ravel()
+        halves = [(flat & _LOW_HALF).astype(np.int64), (flat >> 32).astype(np.int64), [wraps]]
+        sums, sign = combine(np.concatenate(halves), str(array.shape), operation)
+        low, high = np.split(sums[:-1], 2)
+        low, high = low & _LOW_HALF, high + (low >> 32)
+        facts = [sums[-1], ((high < -2**31) | (high >= 2**31)).any(), (high >> 32).any()]
+        if operation == "prefix_sum":
+            # Those were of the lower ranks only, and all must decide alike.
+            of_all, sign = combine([wraps, *facts[1:]], "ranges", "max")
+            facts = list(of_all)
+        any_wraps, passes_signed, passes_unsigned = facts
+        dtype = _dtype_of(sign)
+        if not any_wraps:
+            if not array.shape:
+                return (int(high[0]) << 32) + int(low[0])
+            if passes_signed and sign == _native.Sign.either:
+                dtype = np.dtype(np.uint64)
+            if passes_unsigned if dtype.kind == "u" else passes_signed:
+                raise OverflowError(f"a sum does not fit in {dtype}. Give floats, or an array of "
+                                    "uint64 if it may wrap around")
+        return _value_of((high << 32 | low).tobytes(), dtype, array.shape)
+
+
+def _dtype_of(sign: Any) -> np.dtype:
+    if sign == _native.Sign.both:
+        raise MisuseError("some processes gave signed integers and others unsigned ones, and "
+                          "no dtype holds both. Give the same dtype in every process")
+    return np.dtype(np.uint64 if sign == _native.Sign.is_unsigned else np.int64)
 
 
 def _sign_of(value: Any, integers: np.ndarray) -> Any:

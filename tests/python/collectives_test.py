@@ -90,6 +90,26 @@ class Collectives(unittest.TestCase):
         self.assertEqual(run_cleanly(program), [[1, 2**63 + 5, 2**63 + 15, below, -2]
                                                 for below in (0, 7, 2**63 + 12, 2**63 + 13)])
 
+    def test_sums_are_exact_or_refused_everywhere_and_only_uint64_wraps(self):
+        def program():
+            job = relay.Job.join()
+            team, rank = relay.Collectives(job), job.rank
+            for number in (2**62, -2**63, 2**64 - 1, np.int64(2**63 - 1), 2**32 - 1):
+                assert team.all_reduce(number) == 3 * int(number)
+                assert team.prefix_sum(number) == rank * int(number)
+            assert team.all_reduce([[2**62], [1]]).tolist() == [[3 * 2**62], [3]]
+            assert team.prefix_sum([2**62]).tolist() == [rank * 2**62]
+            assert team.all_reduce([2**63 - 1 if rank < 2 else -2**63]).tolist() == [2**63 - 2]
+            assert team.all_reduce(np.array([], int)).tolist() == []
+            for numbers in (np.array([1, 2**62]), [-1, 2**62], [2**63], [-2**63]):
+                raises(OverflowError, "does not fit", team.all_reduce, numbers)
+                raises(OverflowError, "does not fit", team.prefix_sum, numbers)
+            assert team.all_reduce(np.array([2**63 + 1], np.uint64)).tolist() == [2**63 + 3]
+            assert team.all_reduce(np.uint64(2**63) if rank else 5) == 5
+            assert team.prefix_sum(np.uint64(2**63 + 1)) == [0, 2**63 + 1, 2][rank]
+
+        run_cleanly(program, processes=3)
+
     def test_arrays_of_different_shapes_are_not_combined(self):
         def program():
             job = relay.Job.join()
