@@ -20,6 +20,8 @@ struct Watchers {
 
 /// An audit hook sees every loader. One in Python would slow each call of id() and open().
 int hear(const char* event, PyObject* arguments, void* context) {
+  // Python's own dlclose() is not Relay's, but a library is of no use until a symbol is looked up.
+  if (std::string_view{event}.starts_with("ctypes.dlsym")) bootstrap::note_open_libraries();
   const bool is_exec = std::string_view{event} == "exec";
   if (!is_exec && std::string_view{event} != "import") return 0;
   const Watchers& watchers = *static_cast<const Watchers*>(context);

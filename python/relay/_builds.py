@@ -124,6 +124,17 @@ def _is_importing(caller: "types.FrameType | None") -> bool:
     return False
 
 
+def _is_a_lazy_import(loading: types.FrameType, namespace: Namespace) -> bool:
+    """LazyLoader also takes a module that was asked for by its path, so see where this one lies."""
+    if not loading.f_back or loading.f_back.f_globals.get("__name__") != "importlib.util":
+        return False
+    stem = os.path.splitext(str(namespace.get("__file__")))[0].removesuffix("/__init__")
+    package, _, name = str(namespace.get("__name__")).rpartition(".")
+    folders = getattr(sys.modules.get(package), "__path__", []) if package else sys.path
+    return any(os.path.abspath(f"{folder or '.'}/{name}") == os.path.abspath(stem)
+               for folder in folders)
+
+
 def _note_running(code: types.CodeType) -> None:
     """Whoever is about to run that code has called this. It counts for a loader, and for runpy."""
     caller = sys._getframe().f_back
@@ -133,8 +144,8 @@ def _note_running(code: types.CodeType) -> None:
             _note_code(_name_of_script(namespace), code, namespace)
         elif frame.f_code.co_name in ("exec_module", "load_module"):
             for namespace in map(_namespace_of, _modules_among(list(frame.f_locals.values()))):
-                name = str(namespace.get("__name__")) if _is_importing(frame) else ""
-                _note_code(name, code, namespace)
+                has_a_name = _is_importing(frame) or _is_a_lazy_import(frame, namespace)
+                _note_code(str(namespace.get("__name__")) if has_a_name else "", code, namespace)
 
 
 def _note_code(name: str, code: types.CodeType, namespace: Namespace,

@@ -1,6 +1,9 @@
 #include "bootstrap/late_files.hpp"
 
+#include <dlfcn.h>
+
 #include <algorithm>
+#include <exception>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -37,12 +40,14 @@ struct Registry {
     return place;
   }
 
-  /// Empty if it is exempt. Plugins that are opened by their paths may well share a file name.
-  std::string name_of(const Library& library) {
-    const bool goes_by_name = !has_begun || library.is_searched_for;
+  /// Plugins that are opened by their paths may well share a file name. Any that is loaded at the
+  /// join counts as linked.
+  void note(const Library& library, bool is_linked) {
+    const bool goes_by_name = is_linked || library.is_searched_for;
     const std::string usual =
         goes_by_name ? library.whole_path.filename().string() : place_of(library.whole_path);
-    return names_of_libraries.try_emplace(library.path, usual).first->second;
+    const std::string& name = names_of_libraries.try_emplace(library.path, usual).first->second;
+    if (!name.empty()) note(name, library.path, library.digest, /*is_as_its_file=*/true);
   }
 
   void note(const std::string& name, const std::string& path, std::uint64_t digest,
@@ -65,7 +70,11 @@ struct Registry {
 
   std::mutex lock;
   std::map<std::pair<std::string, std::string>, std::vector<FileVersion>> by_name_and_path;
+  /// Empty for those that are exempt.
   std::map<std::string, std::string> names_of_libraries;
+  /// By their paths. Only the join shows which of them stay open.
+  std::map<std::string, Library> seen_early;
+  std::uint64_t loads_seen_early = 0;
   fs::path first_working_folder = real_path("/proc/self/cwd");
   fs::path program_folder = real_path("/proc/self/exe").parent_path();
   std::string unknown_module;
@@ -95,11 +104,24 @@ void look_for_libraries() {
   std::uint64_t loads = registry()->loads_seen;
   const std::vector<Library> libraries = own_libraries_if_changed(loads);
   const LockedRegistry known;
-  for (const Library& library : libraries) {
-    const std::string name = known->name_of(library);
-    if (!name.empty()) known->note(name, library.path, library.digest, /*is_as_its_file=*/true);
-  }
+  for (const Library& library : libraries) known->note(library, /*is_linked=*/!known->has_begun);
   known->loads_seen = loads;
+}
+
+void look_before_the_join() {
+  std::uint64_t loads = registry()->loads_seen_early;
+  const std::vector<Library> libraries = own_libraries_if_changed(loads);
+  const LockedRegistry known;
+  for (const Library& library : libraries) known->seen_early[library.path] = library;
+  known->loads_seen_early = loads;
+}
+
+/// One that is closed by the join goes by the same name as if it had been opened after that.
+void note_libraries_seen_early() {
+  const LockedRegistry known;
+  for (const auto& [path, library] : std::exchange(known->seen_early, {})) {
+    if (!known->names_of_libraries.contains(path)) known->note(library, /*is_linked=*/false);
+  }
 }
 
 /// Returns false unless files are compared.
@@ -132,8 +154,17 @@ void name_library(const std::string& path, const std::string& name) {
   registry()->names_of_libraries.try_emplace(path, name);
 }
 
+void note_open_libraries() noexcept {
+  try {
+    if (!look_for_late_libraries()) look_before_the_join();
+  } catch (const std::exception&) {
+    return;
+  }
+}
+
 LoadedFiles begin_late_files() {
   look_for_libraries();
+  note_libraries_seen_early();
   const LockedRegistry known;
   if (!known->unknown_module.empty()) {
     throw MisuseError(concat(
@@ -191,3 +222,12 @@ std::optional<std::string> find_other_version(const FileVersions& files) {
 }
 
 }  // namespace relay::bootstrap
+
+/// Stands in for the C library's, which leaves no trace of what it closes. It is weak, since a
+/// program or a sanitizer may have its own. See journal/2860-a-closed-library-is-seen.md.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the header's is reserved.
+extern "C" [[gnu::weak]] int dlclose(void* handle) noexcept {
+  relay::bootstrap::note_open_libraries();
+  const auto close = reinterpret_cast<int (*)(void*)>(::dlsym(RTLD_NEXT, "dlclose"));
+  return close == nullptr ? 0 : close(handle);
+}

@@ -24,6 +24,10 @@ void note_unknown_module(const std::string& name, const std::string& path);
 /// empty.
 void name_library(const std::string& path, const std::string& name);
 
+/// For libraries that may be closed before the next comparison. The dlclose() of a program that is
+/// linked with Relay calls it. Without the memory for that, they go unnoticed.
+void note_open_libraries() noexcept;
+
 /// Returns what this process has loaded so far. Whatever follows the first call is late. Throws
 /// MisuseError after note_unknown_module().
 LoadedFiles begin_late_files();

@@ -14,6 +14,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "channel/checksum.hpp"
@@ -31,8 +32,9 @@ constexpr std::size_t part_bytes = std::size_t{1} << 16;
 struct Remembered {
   std::mutex lock;
   std::optional<std::string> script;
-  /// Of the loaded files that have no build id, by their devices, inodes and addresses.
-  std::map<std::string, std::uint64_t> checksums;
+  /// Of the loaded files that have no build id, by their devices, inodes and addresses. Each
+  /// follows the time at which its file was written.
+  std::map<std::string, std::pair<std::int64_t, std::uint64_t>> checksums;
 };
 
 /// Each note has a header, a name and a value. The last two begin at multiples of `alignment`.
@@ -141,12 +143,22 @@ std::uint64_t checksum_of_constant_segments(const dl_phdr_info& object) {
   return sum;
 }
 
+/// As the clock of files has it. Zero if it is gone.
+std::int64_t time_of_writing(const std::string& path) {
+  std::error_code gone;
+  const auto time = fs::last_write_time(path, gone);
+  return gone ? 0 : time.time_since_epoch().count();
+}
+
 std::uint64_t digest_of(const dl_phdr_info& object) {
   if (const std::string_view id = build_id_of(object); !id.empty()) return digest_of_bytes(id);
   const MappedFile file = file_mapped_at(start_of(object));
   auto& remembered = os::lasting<Remembered>();
   const std::scoped_lock held{remembered.lock};
-  std::uint64_t& sum = remembered.checksums[concat(file.identity, object.dlpi_name)];
+  auto& [written_at, sum] = remembered.checksums[concat(file.identity, object.dlpi_name)];
+  // A library that was closed and built again can come back with the same inode and address.
+  const std::int64_t time = time_of_writing(file.path);
+  if (time != 0 && std::exchange(written_at, time) != time) sum = 0;
   if (sum == 0) sum = checksum_of_file(file.path);
   // The executable has no name, and can be read even if it is gone.
   if (sum == 0 && *object.dlpi_name == '\0') sum = checksum_of_file("/proc/self/exe");

@@ -9,6 +9,7 @@ import zipfile
 
 import programs
 
+CLOSER = programs.program("plugin-closer")
 JOIN = "import relay\njob = relay.Job.join()\n"
 
 # Rank 0 prints the weights of those that are left. `before_phase` may be replaced.
@@ -42,12 +43,34 @@ def weight(path="./libweight.so"):
     import ctypes
     return ctypes.c_int.in_dll(ctypes.CDLL(path), "weight").value
 """
+CLOSED_LIBRARY = """
+def weight(path="./libweight.so"):
+    import _ctypes, ctypes
+    library = ctypes.CDLL(path)
+    found = ctypes.c_int.in_dll(library, "weight").value
+    _ctypes.dlclose(library._handle)
+    return found
+"""
+# Hosts have it in different folders of their search paths.
+LAZY_MODULE = """
+import importlib.util as util, os, sys
+folder = "packages-" + os.environ["RELAY_RANK"]
+os.mkdir(folder)
+os.rename("model.py", folder + "/model.py")
+sys.path.append(folder)
+spec = util.find_spec("model")
+spec.loader = util.LazyLoader(spec.loader)
+model = sys.modules["model"] = util.module_from_spec(spec)
+spec.loader.exec_module(model)
+def weight(): return model.WEIGHT
+"""
 
 
 class LoadedFilesTest(unittest.TestCase):
     """Each rank runs in a folder of its own."""
 
-    def launch(self, script, weights, *flags, prepare=None, **variables):
+    def launch(self, script, weights, *flags, prepare=None,
+               program=(sys.executable, "-B", "script.py"), **variables):
         folder = programs.temporary_folder(self)
         for rank, weight in enumerate(weights):
             own = folder / str(rank)
@@ -59,7 +82,7 @@ class LoadedFilesTest(unittest.TestCase):
                 prepare(own)
         in_own_folder = ["sh", "-c", 'cd $RELAY_RANK && exec "$@"', "-"]
         return programs.run([*programs.launcher(len(weights), len(weights)), *flags, *in_own_folder,
-                             sys.executable, "-B", "script.py"], variables, cwd=folder)
+                             *program], variables, cwd=folder)
 
     def assert_only_the_same_pass(self, script, name, **options):
         refused = self.launch(script, [1, 2], **options)
@@ -96,6 +119,11 @@ class BeforeTheJoin(LoadedFilesTest):
 
     def test_a_library_without_a_build_id_after_a_change_of_folder(self):
         self.check(LIBRARY + "weight()\nimport os\nos.chdir('/')\n", "libweight.so")
+
+    def test_a_library_that_is_closed_again(self):
+        script = "import relay\n" + CLOSED_LIBRARY + "known = weight()\ndef weight(): return known\n"
+        self.assert_only_the_same_pass(script + JOIN + CALM + COMMITS, "libweight.so")
+        self.assert_only_the_same_pass("", "libweight.so", program=[CLOSER, "early"])
 
     def test_a_module_in_an_archive(self):
         self.check("import sys\nsys.path.append('model.zip')\nimport model\n" + MODULE, "model",
@@ -148,6 +176,22 @@ class AfterTheJoin(LoadedFilesTest):
 
     def test_a_library(self):
         self.assert_only_the_same_pass(JOIN + LIBRARY + CALM + COMMITS, "libweight.so")
+
+    def test_one_that_is_closed_before_the_commit(self):
+        self.assert_only_the_same_pass(JOIN + CLOSED_LIBRARY + CALM + COMMITS, "libweight.so")
+        self.assert_only_the_same_pass("", "libweight.so", program=[CLOSER, "late"])
+
+    def test_a_module_that_is_loaded_lazily(self):
+        self.assert_only_the_same_pass(JOIN + LAZY_MODULE + CALM + COMMITS, "model")
+
+    def test_closed_or_lazy_files_may_differ_if_they_are_asked_for_by_their_paths(self):
+        by_path = LAZY_MODULE.replace("sys.path.append(folder)", "").replace(
+            'find_spec("model")', 'spec_from_file_location("model", folder + "/model.py")')
+        own = ("import os, relay\nown = os.environ['RELAY_RANK'] + '/libweight.so'\n"
+               "os.renames('libweight.so', own)\nweight.__defaults__ = (own,)\nweight()\n")
+        for script in (JOIN + by_path, CLOSED_LIBRARY + own + JOIN):
+            ran = self.launch(script + CALM + COMMITS, [1, 2])
+            self.assertEqual(ran.stdout, "3\n", ran.stderr)
 
     def test_files_of_one_name_may_differ_if_they_are_asked_for_by_their_paths(self):
         for load, file in [(BY_ITS_PATH, "model.py"), (LIBRARY, "libweight.so")]:
