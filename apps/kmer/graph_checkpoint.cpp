@@ -11,6 +11,7 @@
 
 #include "crew/collectives.hpp"
 #include "dna/hash.hpp"
+#include "os/file.hpp"
 #include "state/directory.hpp"
 #include "summary.hpp"
 
@@ -48,18 +49,30 @@ std::uint64_t hash_of_recipe(const Recipe& recipe, std::uint64_t fingerprint, bo
                                is_packed ? " packed" : ""));
 }
 
-/// That of the graph in the directory, if it has one. This changes nothing there.
-std::vector<std::uint64_t> recipe_in(const std::string& directory) {
+/// This changes nothing there.
+std::optional<relay::state::WrittenCommit> graph_in(const std::string& directory) {
   try {
-    const auto written = relay::state::Directory{directory}.newest();
-    if (!written || written->manifest.phases == 0 ||
-        written->manifest.values.size() != sizeof(Shelves::recipe))
-      return {};
-    return {relay::detail::decode<std::uint64_t>(written->manifest.values)};
+    auto written = relay::state::Directory{directory}.newest();
+    const bool is_a_graph = written && written->manifest.phases > 0 &&
+                            written->manifest.values.size() == sizeof(Shelves::recipe);
+    return is_a_graph ? written : std::nullopt;
   } catch (const relay::Error&) {
     // The restore says what is wrong, before it takes the directory.
-    return {};
+    return std::nullopt;
   }
+}
+
+std::vector<std::uint64_t> recipe_in(const std::string& directory) {
+  const auto written = graph_in(directory);
+  if (!written) return {};
+  return {relay::detail::decode<std::uint64_t>(written->manifest.values)};
+}
+
+/// Early releases gave their graphs no name, and to give one now would take a write.
+bool has_a_graph_that_must_stay_unnamed(const std::string& directory) {
+  if (directory.empty() || !relay::os::is_read_only(directory)) return false;
+  const auto written = graph_in(directory);
+  return written && written->name.empty();
 }
 
 void put_number(Shelf& shelf, std::uint64_t number) {
@@ -107,6 +120,10 @@ relay::CheckpointOptions checkpoint_options(const std::string& directory) {
   const char* const demand = std::getenv("RELAY_RESUME");
   if (directory.empty() || demand == nullptr || *demand == '\0')
     options.resume = relay::Resume::any();
+  if (has_a_graph_that_must_stay_unnamed(directory)) {
+    options.name.clear();
+    options.resume = relay::Resume::at_least(1);
+  }
   return options;
 }
 

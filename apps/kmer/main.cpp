@@ -44,6 +44,8 @@ int run(const Settings& settings, std::span<char* const> arguments) {
     launch_on_this_host(settings, arguments);
   }
   if (!job) job = relay::Job::join({.may_run_alone = true});
+  if (settings.ignores_directory && job->rank() == 0 && job->generation() == 0)
+    print_notice("count saves nothing in --checkpoint-dir, so a new job counts from the start");
   // Only --checkpoint, which has read it, checks that a directory is of the same reads.
   ::unsetenv("RELAY_CHECKPOINT_DIR");
   return run_with_recovery(*job, settings);

@@ -10,12 +10,14 @@
 #include <fstream>
 #include <limits>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "clashes.hpp"
 #include "command_line.hpp"
 #include "dna/hash.hpp"
 #include "dna/kmer.hpp"
 #include "libraries.hpp"
+#include "os/environment.hpp"
 #include "output/names.hpp"
 #include "reads/line_reader.hpp"
 
@@ -154,6 +156,15 @@ void refuse_impossible_dump(const Settings& settings) {
   }
 }
 
+/// Without its own --resume, `count` is a program without a State, to which that means nothing.
+void refuse_demand_to_resume(const Settings& settings) {
+  const std::string demand = relay::os::text_from_environment("RELAY_RESUME").value_or("any");
+  if (!settings.resumes_updates || demand == "any") return;
+  throw CLI::ValidationError(
+      "count commits only in memory, so there is nothing for the launcher's --resume to go on "
+      "from. Leave that out, or unset RELAY_RESUME");
+}
+
 void add_count_command(CLI::App& app, Settings& settings) {
   CLI::App& command = *app.add_subcommand("count", "Count k-mers exactly");
   add_common_flags(command, settings, /*least_k=*/1);
@@ -187,7 +198,8 @@ void add_count_command(CLI::App& app, Settings& settings) {
   add_running_flags(command, settings);
   command.callback([&settings] {
     // The option of `unitigs` reads its variable for either command, and only a graph goes there.
-    settings.checkpoint_directory.clear();
+    settings.ignores_directory = !std::exchange(settings.checkpoint_directory, {}).empty();
+    refuse_demand_to_resume(settings);
     refuse_impossible_dump(settings);
   });
 }

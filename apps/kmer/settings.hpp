@@ -84,6 +84,8 @@ struct Settings {
   /// removed. Give it if the job may be run again. No journal entry covers the default; see
   /// docs/kmer.md.
   std::string checkpoint_directory;
+  /// The launcher has given `count` a directory.
+  bool ignores_directory = false;
   /// --trust-old-checkpoint: opens one of the first format. It is off because that format can't
   /// show a change in the middle of a file. See journal/1730-checkpoints-of-relay-kmer.md.
   bool trusts_old_checkpoint = false;

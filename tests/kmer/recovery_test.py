@@ -117,8 +117,13 @@ class Checkpoints(RecoveryTest):
 
     def test_a_resumable_count_leaves_the_launchers_directory_alone(self):
         self.write("in.fa", fasta(["AAAAA"]))
-        self.succeed([*launcher(2), "--checkpoint-dir", "saved", KMER, "count", "--updates",
-                      "--resume", "-k", 3, "in.fa", "--dump", "dump"])
+        count = [KMER, "count", "-q", "-k", 3, "in.fa", "--dump", "dump"]
+        with_directory = [*launcher(2), "--checkpoint-dir", "saved"]
+        refused = self.attempt([*with_directory, "--resume", *count, "--updates", "--resume"])
+        self.assert_one_error(refused, "count commits only in memory")
+        for command in (["--resume", *count], [*count, "--updates", "--resume"]):
+            said = self.succeed([*with_directory, *command]).stderr
+            self.assertEqual(said.count("count saves nothing in --checkpoint-dir"), 1, said)
         self.assertEqual(self.read("dump").split(), ["AAA", "3"])
         self.assertEqual(self.files(), {"in.fa", "dump"})
 
