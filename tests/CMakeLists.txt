@@ -19,6 +19,13 @@ function(add_python_test name script)
     PROCESSORS ${arg_PROCESSORS} SKIP_RETURN_CODE 77 ENVIRONMENT "${environment}")
 endfunction()
 
+if(NOT RELAY_SANITIZE)
+  add_library(refuser SHARED support/refuser.cpp)
+  target_include_directories(refuser PUBLIC support)
+  target_link_libraries(refuser PRIVATE ${CMAKE_DL_LIBS})
+  set_target_properties(refuser PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endif()
+
 add_subdirectory(unit)
 add_subdirectory(old_kernel)
 add_subdirectory(model)

@@ -1,7 +1,10 @@
 // The module relay._native, and how the library's exceptions become those of relay.errors.
 #include <exception>
+#include <system_error>
 
 #include "bindings.hpp"
+#include "os/lack.hpp"
+#include "os/text.hpp"
 #include "session.hpp"
 #include "ways_in.hpp"
 
@@ -38,7 +41,11 @@ void translate(std::exception_ptr exception) {
   } catch (const MisuseError& error) {
     raise("MisuseError", error.what());
   } catch (const Error& error) {
-    raise("Error", error.what());
+    raise(os::lack_behind(error) == nullptr ? "Error" : "Shortage", error.what());
+  } catch (const std::system_error& error) {
+    const char* const resource = os::lack_behind(error);
+    if (resource == nullptr) throw;
+    raise("Shortage", concat("this process lacks ", resource, ": ", error.what()));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <exception>
+#include <system_error>
 
 #include "job/process.hpp"
 #include "os/text.hpp"
@@ -97,12 +98,18 @@ void Session::leave_all(bool for_a_lack) {
   const WithoutGil released;
   for (Session* const session : sessions) {
     if (session->process_id_ != ::getpid() || session->has_left_) continue;
-    run_interruptibly([session, for_a_lack] {
+    const auto leave = [session, for_a_lack] {
       const Waiting waiting{session->waiting_threads_};
       const Turn place{session->queue_, patience_at_exit};
       const Turn turn{session->turn_, patience_at_exit};
       if (turn && session->job_) leave_as_lost(*session->job_, for_a_lack);
-    });
+    };
+    try {
+      run_interruptibly(leave);
+    } catch (const std::system_error&) {
+      // There is no thread for it, which may be why the script ends.
+      leave();
+    }
   }
 }
 

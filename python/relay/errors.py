@@ -2,10 +2,14 @@
 
 
 class Error(Exception):
-    """The base of all. Raised itself when the system refuses something, such as descriptors."""
+    """The base of all. Raised itself when the system refuses something, such as a port."""
 
     def __str__(self):
         return self.args[0]
+
+
+class Shortage(Error):
+    """This process lacks memory, a descriptor or a thread. Catch it as Error."""
 
 
 class JobFailed(Error):

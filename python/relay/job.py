@@ -7,7 +7,7 @@ import sys
 
 from relay import _builds, _native
 from relay._arguments import duration
-from relay.errors import JobFailed, NotAdmitted
+from relay.errors import JobFailed, NotAdmitted, Shortage
 
 _LACKS = (errno.ENOMEM, errno.EMFILE, errno.ENFILE, errno.EAGAIN)
 
@@ -18,7 +18,7 @@ def is_lack(error: object) -> bool:
         return error.errno in _LACKS
     if isinstance(error, RuntimeError):
         return error.args == ("can't start new thread",)
-    return isinstance(error, MemoryError)
+    return isinstance(error, (MemoryError, Shortage))
 
 
 def is_own_trouble(error: object) -> bool:
