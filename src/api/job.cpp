@@ -112,7 +112,8 @@ std::vector<std::uint64_t>& Job::claims_heard() {
 }
 
 void Job::show_life_during(const std::function<void()>& work) {
-  process_->show_life_during(work);
+  const detail::OwnWork own;
+  work();
 }
 
 std::atomic<bool>* Job::work_flag() const {

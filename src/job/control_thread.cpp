@@ -84,7 +84,7 @@ void ControlThread::serve(SharedLedger& ledger) {
     const std::scoped_lock lock{mutex_};
     try {
       plane_.step(now);
-      look_at_work_flag(now);
+      look_for_work(now);
       continue_errand(now);
     } catch (const std::exception& error) {
       // With nobody to throw it to, there is no way left to keep the promises but to be lost.
@@ -100,10 +100,11 @@ void ControlThread::serve(SharedLedger& ledger) {
   }
 }
 
-void ControlThread::look_at_work_flag(Time now) {
+void ControlThread::look_for_work(Time now) {
   const std::shared_ptr<Generation>& generation = plane_.generation();
-  if (!generation || !generation->roster.pause_limit_ms()) return;
-  switchboard_.wake_by(work_watch_.look(generation->self, now));
+  if (!generation) return;
+  if (const auto limit = pause_limit_from(generation->roster.pause_limit_ms()))
+    switchboard_.wake_by(work_watch_.look(generation->self, *limit, now));
 }
 
 void ControlThread::continue_errand(Time now) {

@@ -34,7 +34,7 @@ class ControlThread {
 
  private:
   void serve(SharedLedger& ledger);
-  void look_at_work_flag(Time now);
+  void look_for_work(Time now);
   void continue_errand(Time now);
   void finish_errand(std::exception_ptr error);
 

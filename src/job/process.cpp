@@ -5,7 +5,6 @@
 #include "bootstrap/late_files.hpp"
 #include "bootstrap/listening.hpp"
 #include "job/exit_witness.hpp"
-#include "job/signs_of_life.hpp"
 #include "os/environment.hpp"
 #include "os/lack.hpp"
 #include "os/log.hpp"
@@ -39,12 +38,6 @@ void Process::show_life() {
   if (!is_inherited()) ledger_memory_->header().attendance.last_call.store(Clock::now());
 }
 
-void Process::show_life_during(const std::function<void()>& work) {
-  if (!pause_limit_) return work();
-  const SignsOfLife signs{ledger_memory_->header().attendance, *pause_limit_};
-  work();
-}
-
 bool Process::is_inherited() const {
   return ::getpid() != process_id_;
 }
@@ -53,6 +46,7 @@ std::shared_ptr<Generation> Process::join() {
   auto generation = await_admission(enrol());
   first_generation_ = generation->roster.generation;
   pause_limit_ = pause_limit_from(generation->roster.pause_limit_ms());
+  if (pause_limit_) detail::OwnWork::watch();
   if (timeouts_.pause_limit && (!pause_limit_ || *pause_limit_ > *timeouts_.pause_limit + 1ms)) {
     os::log(os::LogLevel::warn, "rank ", generation->self,
             " asks for a shorter pause limit than the job began with, and does not get it");

@@ -71,7 +71,6 @@ class Process {
   void abort_for(Generation& generation, const std::exception& error);
 
   void show_life();
-  void show_life_during(const std::function<void()>& work);
   /// Null without a pause limit.
   std::atomic<bool>* work_flag() { return pause_limit_ ? &has_worked_ : nullptr; }
 
