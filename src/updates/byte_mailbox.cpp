@@ -66,12 +66,18 @@ class SizedChute final : public detail::Chute {
     return status;
   }
 
+  void call_handler(std::span<const std::byte> item, Rank from) {
+    const detail::ProgramsCode call;
+    handler_(item, from);
+  }
+
   void deliver() override {
-    const auto handle = [&](detail::Backlog::Entry entry) { handler_(entry.item, entry.target); };
+    const auto handle = [&](detail::Backlog::Entry entry) {
+      call_handler(entry.item, entry.target);
+    };
     if (has_set_aside() && !deliver_set_aside(handle)) return;
     items_.pull_each([&](std::span<const std::byte> item, Rank from) {
-      handler_(item, from);
-      work_flag().raise();
+      call_handler(item, from);
       return !should_yield();
     });
   }

@@ -303,6 +303,7 @@ void Chute::run_as_operation(const std::function<void()>& apply) {
   };
   updates_.set_handling(this);
   try {
+    const OwnWork own;
     apply();
   } catch (...) {
     // The update that it threw on is lost, so the phase must not be done.

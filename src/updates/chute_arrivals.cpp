@@ -106,7 +106,6 @@ void Chute::deliver_oldest(const std::function<void(Backlog::Entry)>& handle) {
   walk_stop_.fall(0);
   const std::optional<Error> error = arrivals_.pop(handle);
   has_held_back_ = has_held_back_ && has_set_aside();
-  work_flag_.raise();
   if (!error) return;
   arrivals_.clear();
   updates_.give_up(Reason::aborted, concat("lost updates that it had set aside: ", error->what()));

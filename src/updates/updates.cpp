@@ -325,6 +325,7 @@ bool Updates::take_turn(Turn turn) {
     show_life();
     return false;
   }
+  const detail::OwnWork own;
   try {
     if (each_turn_ && handling_ == nullptr) each_turn_();
     return serve_chutes(turn);
@@ -439,7 +440,9 @@ void Updates::run_handler_of(Chute& chute) {
 }
 
 void Updates::await_appliers() const {
-  // Each has one batch to apply, and waits for no other process.
+  if (appliers_ == 0) return;
+  // Each has one batch to apply, and waits for no other process. But its operation may never end.
+  const detail::ProgramsCode operations;
   while (appliers_ > 0) std::this_thread::yield();
 }
 

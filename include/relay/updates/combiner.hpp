@@ -14,6 +14,7 @@
 #include <functional>
 #include <utility>
 
+#include "relay/base/detail/own_work.hpp"
 #include "relay/updates/detail/combiner_base.hpp"
 #include "relay/updates/detail/hot_keys.hpp"
 #include "relay/updates/detail/survey.hpp"
@@ -171,6 +172,7 @@ class Combiner final : public detail::CombinerBase {
     ++entries_.out;
     const LettingGo letting_go{*this};
     try {
+      const detail::ProgramsCode call;
       send_(key, value);
     } catch (...) {
       fail_phase_for_exception("has a combiner whose send function threw an exception");

@@ -169,8 +169,7 @@ class Container {
     chute_.add_holder(part_.buffered_table());
     chute_.add_holder(in_place_);
     if constexpr (commutes) chute_.add_holder(*stripe_locks_);
-    part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag(), &chute_,
-                                     &part_.walk_guard());
+    part_.buffered_table().allow_log(options.buffer_bytes, &chute_, &part_.walk_guard());
     may_reorder_keys_ = options.may_reorder_keys || detail::is_built_in<detail::Plain<Operation>>;
     kept_.enter(options, updates.partition_map());
     chute_.set_kept_part(&kept_);
@@ -380,8 +379,7 @@ class Container {
   [[gnu::noinline, gnu::flatten]] void take_in(const Arrivals<Update> batch, Operation& operation) {
     const detail::WalkGuard::Applying applying{part_.walk_guard()};
     chute_.work_flag().raise();
-    Applier{part_, operation, chute_.work_flag()}.apply(batch,
-                                                        may_reorder_keys_ && !chute_.is_closed());
+    Applier{part_, operation}.apply(batch, may_reorder_keys_ && !chute_.is_closed());
   }
 
   detail::Registration registration_;

@@ -14,6 +14,7 @@
 #include <string>
 #include <utility>
 
+#include "relay/base/detail/own_work.hpp"
 #include "relay/updates/byte_mailbox.hpp"
 #include "relay/updates/detail/handle_anchor.hpp"
 #include "relay/updates/detail/label.hpp"
@@ -48,8 +49,10 @@ class Mailbox {
         chute_(updates, detail::Reach::anywhere, detail::labelled<Mailbox>(options),
                detail::Puller{[handle = std::move(handler)](Conveyor<T>& conveyor) mutable {
                  const Arrivals<T> batch = conveyor.pull_batch(largest_batch);
-                 if (!batch.empty()) handle(batch);
-                 return !batch.empty();
+                 if (batch.empty()) return false;
+                 const detail::ProgramsCode call;
+                 handle(batch);
+                 return true;
                }}),
         anchor_(updates) {}
 

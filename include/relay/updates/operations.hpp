@@ -8,6 +8,7 @@
 #include <memory>
 #include <type_traits>
 #include <vector>
+#include "relay/base/detail/own_work.hpp"
 
 namespace relay {
 
@@ -169,6 +170,8 @@ concept OperationReturns = Returns<Operation, Result, Value&, const Argument&> |
 template <typename Operation, typename Key, typename Value, typename Argument>
 [[gnu::always_inline]] inline auto operate(Operation& operation, const Key& key, Value& value,
                                            const Argument& argument) {
+  [[maybe_unused]] const std::conditional_t<is_built_in<Plain<Operation>>, int, ProgramsCode>
+      call{};
   if constexpr (std::invocable<Operation&, Value&, const Argument&>) {
     return operation(value, argument);
   } else {

@@ -23,6 +23,7 @@
 #include <vector>
 
 #include "relay/base/detail/conveyor_client.hpp"
+#include "relay/base/detail/own_work.hpp"
 #include "relay/base/detail/thread_guard.hpp"
 #include "relay/job.hpp"
 #include "relay/updates/detail/partition_map.hpp"

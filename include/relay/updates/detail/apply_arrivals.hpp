@@ -10,7 +10,6 @@
 #include "relay/updates/detail/bulk_append.hpp"
 #include "relay/updates/detail/bulk_apply.hpp"
 #include "relay/updates/detail/lookahead.hpp"
-#include "relay/updates/detail/work_flag.hpp"
 #include "relay/updates/operations.hpp"
 
 namespace relay::detail {
@@ -38,8 +37,7 @@ class ArrivalApplier {
       appends || (CanErase<Part> && is_worth_logging<Key, Value, Argument>);
 
   /// A log calls the operation later, so that must live as long as the part is its container's.
-  ArrivalApplier(Part& part, Operation& operation, WorkFlag flag)
-      : part_(part), operation_(operation), flag_(flag) {}
+  ArrivalApplier(Part& part, Operation& operation) : part_(part), operation_(operation) {}
 
   /// The batch is not empty. With `may_wait`, only the updates of each key keep their order.
   void apply(const Arrivals<Update> batch, [[maybe_unused]] bool may_wait) {
@@ -55,9 +53,9 @@ class ArrivalApplier {
       if (first == batch.size()) return;
       if constexpr (!adds_integers) part_.buffered_table().caught_up();
     }
-    flag_.is_watched() ? apply_and_show_life(batch, first) : apply_at_once(batch, first, [] {});
+    apply_at_once(batch, first);
     if constexpr (HasRuns<Table> && appends)
-      part_.buffered_table().unsettled().pack_if_long(batch[first].item.local_key, flag_);
+      part_.buffered_table().unsettled().pack_if_long(batch[first].item.local_key);
   }
 
  private:
@@ -94,27 +92,17 @@ class ArrivalApplier {
     return true;
   }
 
-  /// A batch of slow operations may take longer than the pause limit.
-  [[gnu::noinline, gnu::flatten]] void apply_and_show_life(const Arrivals<Update> batch,
-                                                           std::size_t first) {
-    apply_at_once(batch, first, [flag = flag_] { flag.raise(); });
-  }
-
-  void apply_at_once(const Arrivals<Update> batch, std::size_t first, auto after_each) {
+  void apply_at_once(const Arrivals<Update> batch, std::size_t first) {
     // Copies, which the operation's stores can't alias.
     Part& part = part_;
     Operation& operation = operation_;
     // A small part stays in the cache, where looking ahead only costs.
     if (!part.is_large()) {
-      for (; first < batch.size(); ++first) {
-        apply_one(part, operation, batch[first].item);
-        after_each();
-      }
+      for (; first < batch.size(); ++first) apply_one(part, operation, batch[first].item);
       return;
     }
     const auto use = [&](const Arrival<Update>& arrival, const Whereabouts& whereabouts) {
       apply_one(part, operation, arrival.item, whereabouts);
-      after_each();
       return true;
     };
     look_ahead(part, batch, use, first);
@@ -137,7 +125,6 @@ class ArrivalApplier {
 
   Part& part_;
   Operation& operation_;
-  WorkFlag flag_;
 };
 
 }  // namespace relay::detail

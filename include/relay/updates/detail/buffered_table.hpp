@@ -17,11 +17,11 @@
 #include <optional>
 #include <utility>
 
+#include "relay/base/detail/own_work.hpp"
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/walk_guard.hpp"
-#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay::detail {
 
@@ -74,12 +74,10 @@ class BufferedTable final : public Holder {
   const Table& unsettled() const { return table_; }
 
   /// `chute` is that of the container, and `guard` that of the part, if the table has those.
-  void allow_log(std::size_t cap_bytes, WorkFlag flag, Chute* chute = nullptr,
-                 WalkGuard* guard = nullptr) {
+  void allow_log(std::size_t cap_bytes, Chute* chute = nullptr, WalkGuard* guard = nullptr) {
     chute_ = chute;
     guard_ = guard;
     cap_bytes_ = cap_bytes;
-    flag_ = flag;
   }
   /// The chute has held updates in place back for a walk.
   void note_held_back() { debts_.fetch_or(held_back, std::memory_order_relaxed); }
@@ -162,7 +160,7 @@ class BufferedTable final : public Holder {
     if (most_log_bytes<Bulk>() < least_log_bytes || arrivals < (has_paid ? least / 16 : least))
       return false;
     apply_lane_ = [this, bulk = bulk](std::size_t lane) mutable {
-      bulk.apply_lane(table_, *log_, lane, flag_);
+      bulk.apply_lane(table_, *log_, lane);
     };
     record_bytes_ = Bulk::record_bytes;
     runs_programs_code_ = Bulk::runs_programs_code;
@@ -254,6 +252,7 @@ class BufferedTable final : public Holder {
   }
 
   void apply_log() const {
+    const OwnWork own;
     while (!log_->empty()) apply_next_lane();
     end_log();
   }
@@ -278,7 +277,6 @@ class BufferedTable final : public Holder {
   std::size_t cap_bytes_ = 0;
   std::size_t peak_log_bytes_ = 0;
   std::size_t peak_held_bytes_ = 0;
-  WorkFlag flag_{nullptr};
   Chute* chute_ = nullptr;
   WalkGuard* guard_ = nullptr;
 };

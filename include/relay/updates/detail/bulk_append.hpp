@@ -16,7 +16,6 @@
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/list_table.hpp"
 #include "relay/updates/detail/update_record.hpp"
-#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay::detail {
 
@@ -62,9 +61,9 @@ class BulkAppend {
   }
 
   /// If there is no memory, the log keeps just the elements that were not appended.
-  static void apply_lane(Table& table, KeyLog& log, std::size_t lane, WorkFlag flag) {
+  static void apply_lane(Table& table, KeyLog& log, std::size_t lane) {
     if constexpr (!is_array) {
-      if (table.may_pack()) return table.pack_lane(log, lane, flag);
+      if (table.may_pack()) return table.pack_lane(log, lane);
     }
     while (log.has_keys_in(lane)) {
       const Blocks blocks = log.blocks_of(lane, most_blocks);
@@ -76,7 +75,6 @@ class BulkAppend {
         throw;
       }
       pop(log, lane, appended);
-      flag.raise();
     }
   }
 

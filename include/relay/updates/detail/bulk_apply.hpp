@@ -16,7 +16,6 @@
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/word_search.hpp"
-#include "relay/updates/detail/work_flag.hpp"
 #include "relay/updates/operations.hpp"
 
 namespace relay::detail {
@@ -66,20 +65,19 @@ class BulkApply {
   }
 
   /// If the table gets no memory, the log keeps just the updates that were not applied.
-  void apply_lane(Table& table, KeyLog& log, std::size_t lane, WorkFlag flag) {
+  void apply_lane(Table& table, KeyLog& log, std::size_t lane) {
     list_segments(table, lane);
     look_past(table, lane);
     while (log.has_keys_in(lane)) {
       split_full_segments(table, lane);
       const std::span<const std::byte> records = log.front(lane);
       const std::byte* const upcoming = log.second_block(lane);
-      Batch batch{records, upcoming != nullptr ? upcoming : records.data(), flag};
+      Batch batch{records, upcoming != nullptr ? upcoming : records.data()};
       batch.upcoming_slots = take_upcoming_slots(table, records);
       // First, so that none is applied twice if the operation throws. They stay where they are.
       log.pop(lane, batch.count * record_bytes);
       find_homes(table, batch);
       apply(table, batch);
-      flag.raise();
     }
   }
 
@@ -98,14 +96,13 @@ class BulkApply {
 
   /// Its arrays are left unset. NOLINTNEXTLINE(*-member-init)
   struct Batch : WordBatch {
-    Batch(std::span<const std::byte> bytes, const std::byte* upcoming, WorkFlag work_flag)
+    Batch(std::span<const std::byte> bytes, const std::byte* upcoming)
         : WordBatch{bytes.data(),
                     BulkApply::record_bytes,
                     std::min(most_records, bytes.size() / BulkApply::record_bytes),
                     nullptr,
                     upcoming,
-                    nullptr},
-          flag(work_flag) {
+                    nullptr} {
       places = room.data();
       nowhere.fill(UINT64_MAX);
     }
@@ -114,7 +111,6 @@ class BulkApply {
       return records + index * BulkApply::record_bytes;
     }
 
-    WorkFlag flag;
     std::array<void*, most_records + lead> room;
     /// Slots that are not free.
     std::array<std::uint64_t, 4 * sizeof(Slot) / sizeof(std::uint64_t) + 1> nowhere;
@@ -203,9 +199,9 @@ class BulkApply {
       const auto key = read_unaligned<Key>(record);
       Value& value = claim(table, words.places[index], key);
       if constexpr (may_drop) {
-        if (operate_on(value, record, batch.flag) == Fate::drop) table.erase(key);
+        if (operate_on(value, record) == Fate::drop) table.erase(key);
       } else {
-        operate_on(value, record, batch.flag);
+        operate_on(value, record);
       }
     }
   }
@@ -225,27 +221,25 @@ class BulkApply {
     });
     claims.missed.for_each([&](std::size_t index) {
       Value& value = claim(table, batch.room[index], read_unaligned<Key>(batch.record(index)));
-      if constexpr (search_adds) operate_on(value, batch.record(index), batch.flag);
+      if constexpr (search_adds) operate_on(value, batch.record(index));
     });
     if constexpr (!search_adds) {
-      // Two loops, since the usual batch has no free key and needs no sign of life.
-      if (table.value_of_free_key_ || batch.flag.is_watched()) {
-        return operate_on_all(batch, batch.flag, [&table, &batch](void* place) -> Value& {
+      // Two loops, since the usual batch has no free key.
+      if (table.value_of_free_key_) {
+        return operate_on_all(batch, [&table, &batch](void* place) -> Value& {
           if (place == batch.nowhere.data()) return *table.value_of_free_key_;
           return static_cast<Slot*>(place)->value;
         });
       }
-      operate_on_all(batch, WorkFlag{nullptr},
-                     [](void* place) -> Value& { return static_cast<Slot*>(place)->value; });
+      operate_on_all(batch, [](void* place) -> Value& { return static_cast<Slot*>(place)->value; });
     }
   }
 
-  [[gnu::always_inline]] void operate_on_all(const WordBatch words, WorkFlag flag,
-                                             auto value_at) const {
+  [[gnu::always_inline]] void operate_on_all(const WordBatch words, auto value_at) const {
     // So many records take no more than a line, and share a prefetch.
     constexpr std::size_t group = record_bytes <= 16 ? 4 : 1;
     const auto operate_at = [&](std::size_t index) __attribute__((always_inline)) {
-      operate_on(value_at(words.places[index]), words.records + index * record_bytes, flag);
+      operate_on(value_at(words.places[index]), words.records + index * record_bytes);
     };
     std::size_t first = 0;
     for (; first + group <= words.count; first += group) {
@@ -298,10 +292,7 @@ class BulkApply {
     return slot.value;
   }
 
-  [[gnu::always_inline]] auto operate_on(Value& value, const std::byte* record,
-                                         [[maybe_unused]] WorkFlag flag) const {
-    // A batch of slow operations may take longer than the pause limit.
-    if constexpr (runs_programs_code) flag.raise();
+  [[gnu::always_inline]] auto operate_on(Value& value, const std::byte* record) const {
     Argument argument{};
     if constexpr (AddsOne) argument = 1;
     if constexpr (logs_argument) std::memcpy(&argument, record + sizeof(Key), sizeof argument);

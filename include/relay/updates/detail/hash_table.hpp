@@ -17,6 +17,7 @@
 #include <utility>
 #include <vector>
 
+#include "relay/base/detail/own_work.hpp"
 #include "relay/updates/detail/bucket_layout.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/lookahead.hpp"
@@ -64,6 +65,7 @@ class HashTable : private BucketLayout<Key, Value> {
     if (entries > most_bytes / sizeof(Slot)) throw std::bad_alloc{};
     while (segment_slots_ < most_slots && entries > segments_.front().limit) double_only_segment();
     if (segments_.size() == 1 && entries <= segments_.front().limit) return;
+    const OwnWork own;
     const std::size_t share = least_limit() - least_limit() / 32;
     const int depth = std::bit_width((std::max(entries, share) - 1) / share);
     for (std::size_t index = 0; index < segments_.size(); ++index) {

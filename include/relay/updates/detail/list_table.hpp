@@ -16,12 +16,12 @@
 #include <utility>
 #include <vector>
 
+#include "relay/base/detail/own_work.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/loaded_rows.hpp"
 #include "relay/updates/detail/packed_lists.hpp"
-#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay::detail {
 
@@ -94,12 +94,12 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     return list != nullptr && list->size() * sizeof(Element) >= least_bytes;
   }
   /// Call it with some of the keys of appends that did not wait in a log.
-  void pack_if_long(const Key& key, WorkFlag flag) {
+  void pack_if_long(const Key& key) {
     if (!may_pack() || !has_long_vector(key)) return;
     if (!runs_) set_runs(std::make_unique<Packed>(this->slot_order()));
     // No read has asked for this, so it is no reason to unpack.
     const std::size_t cost = packing_cost_;
-    pack_vectors(flag);
+    pack_vectors();
     packing_cost_ = cost;
   }
 
@@ -154,12 +154,12 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
 
   /// Appends a lane's records, each a key and an element. If there is no memory, the log keeps just
   /// those that were not appended.
-  [[gnu::noinline]] void pack_lane(KeyLog& log, std::size_t lane, WorkFlag flag) {
+  [[gnu::noinline]] void pack_lane(KeyLog& log, std::size_t lane) {
     constexpr std::size_t record_bytes = sizeof(Key) + sizeof(Element);
-    // This bounds the builder's scratch memory, and the time between two signs of life.
+    // This bounds the builder's scratch memory.
     constexpr std::size_t most_blocks = 4096;
     if (!runs_) set_runs(std::make_unique<Packed>(this->slot_order()));
-    pack_vectors(flag);
+    pack_vectors();
     while (log.has_keys_in(lane)) {
       const KeyLog::Blocks blocks = log.blocks_of(lane, most_blocks);
       std::size_t records = 0;
@@ -171,7 +171,6 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
       });
       packing_cost_ -= std::min(packing_cost_, records / records_like_a_key);
       for (const auto block : blocks) log.pop(lane, block.size());
-      flag.raise();
     }
   }
 
@@ -206,15 +205,17 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     is_packed_.store(runs_ != nullptr, std::memory_order_release);
   }
 
-  [[gnu::noinline]] void pack_loaded(WorkFlag flag = WorkFlag{nullptr}) {
+  [[gnu::noinline]] void pack_loaded() {
     if (!loaded_) return;
-    loaded_->move_into(*runs_, flag);
+    const OwnWork own;
+    loaded_->move_into(*runs_);
     loaded_.reset();
   }
 
-  [[gnu::noinline]] void pack_vectors(WorkFlag flag = WorkFlag{nullptr}) {
-    pack_loaded(flag);
+  [[gnu::noinline]] void pack_vectors() {
+    pack_loaded();
     if (vectors().size() == 0 && !vectors().is_large()) return;
+    const OwnWork own;
     if (runs_->size() > 0) packing_cost_ += cost_of_packing_a_vector * vectors().size();
     std::vector<std::vector<std::pair<const Key*, List*>>> by_lane(KeyLog::lanes);
     vectors().for_each([&, prefix_of = this->prefixes()](const Key& key, List& list) {
@@ -230,12 +231,12 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
       });
       // If a later lane gets no memory, these add nothing the next time.
       for (const auto& [key, list] : lists) *list = List{};
-      flag.raise();
     }
     drop_vectors();
   }
 
   [[gnu::noinline]] void unpack_runs() {
+    const OwnWork own;
     pack_loaded();
     if (readable_.load(std::memory_order_relaxed) != nullptr) {
       retired_ = std::exchange(runs_, std::make_unique<Packed>(*runs_));

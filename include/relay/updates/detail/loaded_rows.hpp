@@ -14,7 +14,6 @@
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/packed_lists.hpp"
-#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay::detail {
 
@@ -40,7 +39,7 @@ class LoadedRows {
   }
 
   /// If there is no memory, the rows that are left stay here.
-  void move_into(PackedLists<Key, Element>& runs, WorkFlag flag) {
+  void move_into(PackedLists<Key, Element>& runs) {
     std::vector<Piece> pieces;
     for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
       std::vector<Bytes>& blocks = lanes_[lane].blocks;
@@ -52,7 +51,6 @@ class LoadedRows {
         rest = rest.subspan(append_a_step(runs, lane, rest));
         const std::size_t next = rest.empty() ? blocks.size() : rest.front().block;
         for (; freed < next; ++freed) Bytes{}.swap(blocks[freed]);
-        flag.raise();
       }
       lanes_[lane] = {};
     }

@@ -122,7 +122,6 @@ class PartChute final : public TypedChute<Update> {
     const auto apply = [this](Backlog::Entry entry) { apply_entry(entry); };
     if (this->has_set_aside() && !this->is_walked() && !this->deliver_set_aside(apply)) return;
     while (pull(this->most_to_pull(sizeof(Update))) > 0 && !this->should_yield()) {
-      this->work_flag().raise();
     }
   }
 

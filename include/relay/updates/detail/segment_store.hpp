@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "relay/base/detail/own_work.hpp"
 #include "relay/updates/detail/huge_pages.hpp"
 
 namespace relay::detail {
@@ -23,6 +24,18 @@ class SegmentStore {
             std::bit_ceil((huge_page_bytes - 1) / (segment_slots * sizeof(Slot)) + 1)) {
     pages_.emplace_back(segment_slots);
   }
+  SegmentStore(const SegmentStore&) = default;
+  SegmentStore(SegmentStore&&) noexcept = default;
+  SegmentStore& operator=(SegmentStore&& other) noexcept {
+    if (this == &other) return *this;
+    free_pages();
+    segment_slots_ = other.segment_slots_;
+    segments_a_page_ = other.segments_a_page_;
+    slots_ = other.slots_;
+    pages_ = std::move(other.pages_);
+    return *this;
+  }
+  ~SegmentStore() { free_pages(); }
 
   std::size_t memory_bytes() const { return slots_ * sizeof(Slot); }
   /// In segments.
@@ -47,6 +60,13 @@ class SegmentStore {
   }
 
  private:
+  /// Millions of lists take seconds.
+  [[gnu::noinline]] void free_pages() {
+    if (pages_.size() < 2) return;
+    const OwnWork own;
+    pages_.clear();
+  }
+
   std::size_t segment_slots_;
   std::size_t segments_a_page_;
   std::size_t slots_ = segment_slots_;

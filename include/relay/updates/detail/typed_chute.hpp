@@ -6,6 +6,7 @@
 #include <span>
 #include <utility>
 
+#include "relay/base/detail/own_work.hpp"
 #include "relay/updates/detail/attached_conveyor.hpp"
 #include "relay/updates/detail/chute.hpp"
 #include "relay/updates/detail/update_sum.hpp"
@@ -163,21 +164,23 @@ class TypedChute : public Chute {
 
   /// Two loops, since even a test an item slows the smallest handlers by a tenth.
   void deliver_to(auto& handle) {
-    if (!work_flag().is_watched()) return deliver_each(handle, [] {});
-    deliver_each(handle, [flag = work_flag()] { flag.raise(); });
+    if (!work_flag().is_watched()) return deliver_each<int>(handle);
+    deliver_each<ProgramsCode>(handle);
   }
 
-  void deliver_each(auto& handle, auto after_each) {
-    conveyor_.pull_items([this, &handle, after_each](const Arrival<T>& arrival) {
+  template <typename Scope>
+  void deliver_each(auto& handle) {
+    conveyor_.pull_items([this, &handle](const Arrival<T>& arrival) {
+      [[maybe_unused]] const Scope call{};
       handle(arrival.item, arrival.from);
-      after_each();
       return !should_yield();
     });
   }
 
   template <typename Function>
   [[gnu::flatten]] void deliver_to(Puller<Function>& puller) {
-    while (puller.pull_from(conveyor_) && !should_yield()) work_flag().raise();
+    while (puller.pull_from(conveyor_) && !should_yield()) {
+    }
   }
 
   /// By value, so that the item need not be in memory on the fast path.

@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <utility>
 
+#include "relay/base/detail/own_work.hpp"
 #include "relay/updates/detail/holder.hpp"
 #include "relay/updates/detail/part_chute.hpp"
 #include "relay/updates/detail/update_record.hpp"
@@ -68,10 +69,10 @@ class UpdatesInPlace final : public Holder {
   void check_placement() {
     if constexpr (can_put_off) {
       if (!is_pending()) return;
+      const OwnWork own;
       std::as_const(part_.buffered_table())
           .settled()
           .for_each([&](const Key& key, const auto& /*value*/) {
-            chute_.work_flag().raise();
             const Rank owner = part_.place_of(key).owner;
             if (owner != self_) chute_.give_up_for_misplaced_key(owner);
           });

@@ -1,4 +1,4 @@
-// Shows a pause limit that this process is making or applying updates, although it takes no turn.
+// Shows a pause limit that the program is making updates, although it takes no turn.
 #pragma once
 
 #include <atomic>
