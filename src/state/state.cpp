@@ -202,6 +202,7 @@ Status State::run_feed(const detail::Feed& feed) {
   guarded.make_slice = [&](std::uint64_t slice, std::span<const detail::Skips> attempts) {
     updates_.is_in_slice_ = true;
     try {
+      const detail::ProgramsCode call;
       feed.make_slice(slice, attempts);
     } catch (const detail::SliceBrake::Stop&) {
       // The phase has failed, as finish() will say.
@@ -252,6 +253,7 @@ Status State::finish_phase_and(const std::function<void()>& step) {
   has_failed_ = has_failed_ || updates_.finish() == Status::failed;
   try {
     if (has_failed_) throw state::EpochFailed{};
+    const detail::OwnWork own;
     step();
     return Status::done;
   } catch (const state::EpochFailed&) {
