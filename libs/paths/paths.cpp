@@ -6,13 +6,12 @@
 #include <tuple>
 #include <utility>
 
-#include "api/job_access.hpp"
 #include "crew/collectives.hpp"
 #include "crew/hash.hpp"
 #include "crew/pulse.hpp"
 #include "paths/chains.hpp"
 #include "paths/stretches.hpp"
-#include "relay/updates/detail/work_flag.hpp"
+#include "relay/base/detail/own_work.hpp"
 
 namespace relay {
 namespace paths {
@@ -84,10 +83,8 @@ std::vector<Partners> find_partners(Crew& crew, const OwnNodes& nodes, const Str
   auto epoch = begin_epoch<Match>(crew, [&](const Match& match, Rank) {
     partners[match.port.index()][match.port.end()] = match.partner;
   });
-  state::JobAccess{crew.job()}.show_life_during([&] {
-    std::sort(offers.begin(), offers.end(),
-              [](const Offer& one, const Offer& other) { return one.edge() < other.edge(); });
-  });
+  std::sort(offers.begin(), offers.end(),
+            [](const Offer& one, const Offer& other) { return one.edge() < other.edge(); });
   for (std::size_t at = 0; at + 1 < offers.size(); ++at) {
     const Offer& one = offers[at];
     const Offer& other = offers[at + 1];
@@ -167,15 +164,10 @@ void choose_start(std::vector<PathStep>& steps, bool is_cycle) {
   std::rotate(steps.begin(), lowest(), steps.end());
 }
 
-void visit_paths(const Job& job, Delivery& delivery,
-                 const std::function<void(const Path&)>& visit) {
-  state::JobAccess access{job};
-  access.show_life_during([&] {
-    std::ranges::sort(delivery.pieces, {}, [](const Piece& piece) {
-      return std::pair{piece.place.head, std::uint64_t{piece.place.position}};
-    });
+void visit_paths(Delivery& delivery, const std::function<void(const Path&)>& visit) {
+  std::ranges::sort(delivery.pieces, {}, [](const Piece& piece) {
+    return std::pair{piece.place.head, std::uint64_t{piece.place.position}};
   });
-  const detail::WorkFlag work{access.work_flag().lock().get()};
   std::vector<PathStep> steps;
   for (auto next = delivery.pieces.begin(); next != delivery.pieces.end();) {
     const Place first = next->place;
@@ -183,11 +175,11 @@ void visit_paths(const Job& job, Delivery& delivery,
     for (; next != delivery.pieces.end() && next->place.head == first.head; ++next) {
       const auto own =
           std::span{delivery.steps_by_sender[next->sender]}.subspan(next->begin, next->size);
-      work.raise();
       if (next->place.is_flipped) turn_round(own);
       steps.insert(steps.end(), own.begin(), own.end());
     }
     choose_start(steps, first.is_on_cycle);
+    const detail::ProgramsCode call;
     visit({steps, first.is_on_cycle});
   }
 }
@@ -236,10 +228,11 @@ void Paths::add(std::uint64_t node, std::optional<PathStep> via_front,
 }
 
 Status Paths::contract(const Job& job, const std::function<void(const Path&)>& visit) {
+  const detail::OwnWork own;
   std::optional<paths::Delivery> delivery =
       paths::collect_paths(job, nodes_ ? std::exchange(*nodes_, {}) : Nodes{});
   if (!delivery) return Status::failed;
-  paths::visit_paths(job, *delivery, visit);
+  paths::visit_paths(*delivery, visit);
   return Status::done;
 }
 

@@ -10,12 +10,11 @@
 #include <optional>
 #include <utility>
 
-#include "api/job_access.hpp"
 #include "crew/collectives.hpp"
 #include "os/lack.hpp"
 #include "reads/share_parser.hpp"
 #include "reads/slice_index.hpp"
-#include "relay/updates/detail/work_flag.hpp"
+#include "relay/base/detail/own_work.hpp"
 
 namespace relay {
 namespace {
@@ -23,17 +22,6 @@ namespace {
 /// An exception of the program's, on its way through the reader.
 struct FromVisit {
   std::exception_ptr exception;
-};
-
-/// Shows a pause limit that the reader gets on, and so only between the program's calls.
-class Worker final : public crew::Attendant {
- public:
-  explicit Worker(std::shared_ptr<std::atomic<bool>> flag) : flag_(std::move(flag)) {}
-
-  void attend() override { detail::WorkFlag{flag_.get()}.raise_beside_others(); }
-
- private:
-  std::shared_ptr<std::atomic<bool>> flag_;
 };
 
 /// Gives a slice the records that begin in it, whole.
@@ -64,6 +52,7 @@ class ReadCollector final : public reads::LetterSink {
   void hand_over() {
     if (!is_in_read_) return;
     try {
+      const detail::ProgramsCode call;
       visit_({number_++, bases_});
     } catch (const std::runtime_error&) {
       throw FromVisit{std::current_exception()};
@@ -126,7 +115,6 @@ struct ReadSlices::Files {
   std::optional<reads::SliceIndex> index;
   /// It had no part in making the index, so nothing has shown that its files are whole.
   bool is_told = false;
-  std::weak_ptr<std::atomic<bool>> work_flag;
 };
 
 ReadSlices::ReadSlices(std::vector<std::string> paths, ReadSliceOptions options)
@@ -141,7 +129,6 @@ ReadSlices::~ReadSlices() = default;
 
 Status ReadSlices::open(const Job& job) {
   crew::Crew crew{job};
-  files_->work_flag = state::JobAccess{job}.work_flag();
   bool is_newcomer = false;
   try {
     const bool has_index = files_->index.has_value();
@@ -187,10 +174,11 @@ void ReadSlices::for_each_read(std::uint64_t slice,
   if (slice >= slices()) {
     throw MisuseError(fmt::format("there is no slice {}: the reads have {}", slice, slices()));
   }
-  Worker worker{files.work_flag.lock()};
+  const detail::OwnWork own;
+  crew::Attendant nobody;
   ReadCollector collector{files.index->first_reads[slice], visit};
   try {
-    parse_share(worker, files.index->share_of(slice, files.inputs), collector);
+    parse_share(nobody, files.index->share_of(slice, files.inputs), collector);
   } catch (const FromVisit& thrown) {
     std::rethrow_exception(thrown.exception);
   } catch (const reads::NoDescriptor& lack) {

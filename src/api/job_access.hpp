@@ -17,10 +17,6 @@ struct JobAccess {
   std::uint64_t run_key() const { return job.run_key(); }
   std::vector<std::uint64_t>& claims_heard() { return job.claims_heard(); }
   void show_life_during(const std::function<void()>& work) { job.show_life_during(work); }
-  /// For a detail::WorkFlag. It does not keep this process in its job.
-  std::weak_ptr<std::atomic<bool>> work_flag() const {
-    return std::shared_ptr<std::atomic<bool>>{job.process_, job.work_flag()};
-  }
   bool lacks_quorum() const { return job.lacks_quorum(); }
   const std::atomic<bool>& halt_flag() const { return job.halt_flag(); }
   void note_phases_left(bool are_any) { job.note_phases_left(are_any); }
