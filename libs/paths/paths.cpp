@@ -19,19 +19,40 @@ namespace {
 
 using crew::begin_epoch;
 using crew::Crew;
+using detail::LargeVector;
 
 Rank spread(std::uint64_t name, const Crew& crew) {
   return static_cast<Rank>((crew::hash_of(crew::hash_of(name)) >> 32) * crew.size() >> 32);
 }
 
+/// Collective. for_each_item(send) must call send(target, item) in the same way twice. The items
+/// are counted first, since a vector that grows takes up to three times their size.
+template <typename T>
+LargeVector<T> exchange(Crew& crew, const auto& for_each_item) {
+  std::vector<std::uint64_t> counts(crew.size());
+  std::uint64_t coming = 0;
+  auto counting =
+      begin_epoch<std::uint64_t>(crew, [&](std::uint64_t more, Rank) { coming += more; });
+  for_each_item([&](Rank target, const T& /*item*/) { ++counts[target]; });
+  for (Rank target = 0; target < crew.size(); ++target) {
+    if (counts[target] > 0) counting.send(target, counts[target]);
+  }
+  counting.finish();
+  LargeVector<T> items;
+  items.reserve(coming);
+  auto epoch = begin_epoch<T>(crew, [&](const T& item, Rank) { items.push_back(item); });
+  for_each_item([&](Rank target, const T& item) { epoch.send(target, item); });
+  epoch.finish();
+  return items;
+}
+
 /// Collective. Throws MisuseError in some process if two have added one node.
 void require_one_owner_each(Crew& crew, const OwnNodes& nodes) {
   if (crew.size() == 1) return;
-  detail::LargeVector<std::uint64_t> ids;
-  auto epoch = begin_epoch<std::uint64_t>(crew, [&](std::uint64_t id, Rank) { ids.push_back(id); });
-  // With the hash that the index uses, each process would fill only a narrow part of its own.
-  for (const std::uint64_t id : nodes.ids) epoch.send(spread(crew::hash_of(~id), crew), id);
-  epoch.finish();
+  const auto ids = exchange<std::uint64_t>(crew, [&](auto send) {
+    // With the hash that the index uses, each process would fill only a narrow part of its own.
+    for (const std::uint64_t id : nodes.ids) send(spread(crew::hash_of(~id), crew), id);
+  });
   crew::Pulse pulse{crew};
   require_distinct(pulse, ids);
   pulse.finish();
@@ -56,30 +77,28 @@ Offer offer_for(const OwnNodes& nodes, std::uint32_t place, Port port) {
           own < other};
 }
 
-std::vector<Offer> exchange_offers(Crew& crew, const OwnNodes& nodes, const Stretches& stretches) {
-  std::vector<Offer> offers;
-  auto epoch = begin_epoch<Offer>(crew, [&](const Offer& offer, Rank) { offers.push_back(offer); });
-  for (std::size_t index = 0; index < stretches.all.size(); ++index) {
-    const Stretch& stretch = stretches.all[index];
-    const auto entries = stretches.entries_of(stretch);
-    for (const int end : {front, back}) {
-      if (!stretch.leads_away[end]) continue;
-      const std::uint32_t place = end == front ? entries.front() : entries.back() ^ 1;
-      const Offer offer = offer_for(nodes, place, {crew.rank(), index, end});
-      epoch.send(spread(crew::hash_of(offer.low_node) + offer.high_node, crew), offer);
+LargeVector<Offer> exchange_offers(Crew& crew, const OwnNodes& nodes, const Stretches& stretches,
+                                   std::uint64_t round, std::uint64_t rounds) {
+  return exchange<Offer>(crew, [&](auto send) {
+    for (std::size_t index = 0; index < stretches.all.size(); ++index) {
+      const Stretch& stretch = stretches.all[index];
+      const auto entries = stretches.entries_of(stretch);
+      for (const int end : {front, back}) {
+        if (!stretch.leads_away[end]) continue;
+        const std::uint32_t place = end == front ? entries.front() : entries.back() ^ 1;
+        const Offer offer = offer_for(nodes, place, {crew.rank(), index, end});
+        const std::uint64_t name = crew::hash_of(offer.low_node) + offer.high_node;
+        if ((crew::hash_of(~name) >> 32) % rounds == round) send(spread(name, crew), offer);
+      }
     }
-  }
-  epoch.finish();
-  return offers;
+  });
 }
 
-std::vector<Partners> find_partners(Crew& crew, const OwnNodes& nodes, const Stretches& stretches) {
+void match_offers(Crew& crew, LargeVector<Offer> offers, std::vector<Partners>& partners) {
   struct Match {
     Port port;
     Port partner;
   };
-  std::vector<Offer> offers = exchange_offers(crew, nodes, stretches);
-  std::vector<Partners> partners(stretches.all.size());
   auto epoch = begin_epoch<Match>(crew, [&](const Match& match, Rank) {
     partners[match.port.index()][match.port.end()] = match.partner;
   });
@@ -94,6 +113,17 @@ std::vector<Partners> find_partners(Crew& crew, const OwnNodes& nodes, const Str
     ++at;
   }
   epoch.finish();
+}
+
+/// It leaves the nodes only their ids.
+std::vector<Partners> find_partners(Crew& crew, OwnNodes& nodes, const Stretches& stretches) {
+  std::vector<Partners> partners(stretches.all.size());
+  // Every node may be a stretch with two offers. There is room for those of a quarter at a time.
+  const std::uint64_t all_nodes = add_up(crew, nodes.ids.size());
+  const std::uint64_t rounds = 4 * add_up(crew, stretches.all.size()) / (all_nodes + 1) + 1;
+  for (std::uint64_t round = 0; round < rounds; ++round)
+    match_offers(crew, exchange_offers(crew, nodes, stretches, round, rounds), partners);
+  nodes = {.ids = std::move(nodes.ids)};
   for (std::size_t index = 0; index < partners.size(); ++index) {
     if (!stretches.all[index].is_cycle) continue;
     partners[index] = {Port{crew.rank(), index, back}, Port{crew.rank(), index, front}};
@@ -101,50 +131,89 @@ std::vector<Partners> find_partners(Crew& crew, const OwnNodes& nodes, const Str
   return partners;
 }
 
-/// A stretch at the process that joins its path. Its steps are among those of its sender.
+/// A stretch at the process that joins its path.
 struct Piece {
   Place place;
-  std::uint32_t size = 0;
-  std::uint32_t begin = 0;
-  Rank sender = 0;
+  /// Its front.
+  Port port;
+  std::uint64_t size = 0;
 };
 
-struct Delivery {
-  std::vector<Piece> pieces;
-  std::vector<std::vector<PathStep>> steps_by_sender;
+struct PathEnd {
+  /// Among the steps.
+  std::uint64_t end : 63 = 0;
+  bool is_cycle : 1 = false;
 };
+
+/// The paths that this process gets, one after the other.
+struct Delivery {
+  LargeVector<PathStep> steps;
+  LargeVector<PathEnd> ends;
+};
+
+/// Not the head's own rank: the lower end of a chain is its head, so low ranks would get the most.
+Rank home_of(const Place& place, const Crew& crew) {
+  return spread(crew::hash_of(place.head.index()) + place.head.rank(), crew);
+}
+
+/// Collective. Each position becomes that of the stretch's first step in the Delivery of its home.
+LargeVector<PathEnd> make_room(Crew& crew, const Stretches& stretches, std::span<Place> places) {
+  struct Room {
+    Port port;
+    std::uint64_t first_step = 0;
+  };
+  LargeVector<Piece> pieces = exchange<Piece>(crew, [&](auto send) {
+    for (std::size_t index = 0; index < places.size(); ++index) {
+      send(home_of(places[index], crew),
+           {places[index], {crew.rank(), index, front}, stretches.all[index].size});
+    }
+  });
+  auto epoch = begin_epoch<Room>(
+      crew, [&](const Room& room, Rank) { places[room.port.index()].position = room.first_step; });
+  std::ranges::sort(pieces, {}, [](const Piece& piece) {
+    return std::pair{piece.place.head, std::uint64_t{piece.place.position}};
+  });
+  LargeVector<PathEnd> ends;
+  ends.reserve(std::ranges::count(
+      pieces, 0U, [](const Piece& piece) -> std::uint64_t { return piece.place.position; }));
+  std::uint64_t steps = 0;
+  for (std::size_t at = 0; at < pieces.size(); ++at) {
+    const Piece& piece = pieces[at];
+    epoch.send(piece.port.rank(), {piece.port, steps});
+    steps += piece.size;
+    if (at + 1 == pieces.size() || pieces[at + 1].place.head != piece.place.head)
+      ends.push_back({steps, piece.place.is_on_cycle});
+  }
+  epoch.finish();
+  return ends;
+}
 
 Delivery deliver(Crew& crew, const OwnNodes& nodes, const Stretches& stretches,
-                 std::span<const Place> places) {
-  // Not the head's own rank: the lower end of a chain is its head, so low ranks would get the most.
-  const auto home_of = [&](const Place& place) {
-    return spread(crew::hash_of(place.head.index()) + place.head.rank(), crew);
+                 std::vector<Place> places) {
+  struct Step {
+    std::uint64_t node = 0;
+    std::uint64_t at : 63 = 0;
+    bool is_reversed : 1 = false;
   };
-  Delivery delivery;
-  std::vector<std::uint32_t> sizes(crew.size());
-  auto headers = begin_epoch<Piece>(crew, [&](const Piece& piece, Rank from) {
-    delivery.pieces.push_back({piece.place, piece.size, sizes[from], from});
-    sizes[from] += piece.size;
-  });
-  for (std::size_t index = 0; index < places.size(); ++index) {
-    headers.send(home_of(places[index]), {places[index], stretches.all[index].size});
-  }
-  headers.finish();
-
-  for (const std::uint32_t size : sizes) delivery.steps_by_sender.emplace_back().reserve(size);
-  auto steps = begin_epoch<PathStep>(crew, [&](const PathStep& step, Rank from) {
-    delivery.steps_by_sender[from].push_back(step);
+  Delivery delivery{.ends = make_room(crew, stretches, places)};
+  if (!delivery.ends.empty()) delivery.steps.resize(delivery.ends.back().end);
+  auto epoch = begin_epoch<Step>(crew, [&](const Step& step, Rank) {
+    delivery.steps[step.at] = {step.node, step.is_reversed};
   });
   std::size_t ahead = 16;
   for (std::size_t index = 0; index < places.size(); ++index) {
-    const Rank home = home_of(places[index]);
-    for (const std::uint32_t entry : stretches.entries_of(stretches.all[index])) {
+    const Place place = places[index];
+    const Rank home = home_of(place, crew);
+    const auto entries = stretches.entries_of(stretches.all[index]);
+    for (std::size_t at = 0; at < entries.size(); ++at) {
       if (++ahead < stretches.entries.size())
         __builtin_prefetch(&nodes.ids[stretches.entries[ahead] / 2]);
-      steps.send(home, {nodes.ids[entry / 2], entry % 2 == back});
+      epoch.send(home, {nodes.ids[entries[at] / 2],
+                        place.position + (place.is_flipped ? entries.size() - 1 - at : at),
+                        (entries[at] % 2 == back) != place.is_flipped});
     }
   }
-  steps.finish();
+  epoch.finish();
   return delivery;
 }
 
@@ -154,7 +223,7 @@ void turn_round(std::span<PathStep> steps) {
 }
 
 /// As Path promises.
-void choose_start(std::vector<PathStep>& steps, bool is_cycle) {
+void choose_start(std::span<PathStep> steps, bool is_cycle) {
   if (!is_cycle && steps.size() > 1) {
     if (steps.back().node < steps.front().node) turn_round(steps);
     return;
@@ -165,35 +234,26 @@ void choose_start(std::vector<PathStep>& steps, bool is_cycle) {
 }
 
 void visit_paths(Delivery& delivery, const std::function<void(const Path&)>& visit) {
-  std::ranges::sort(delivery.pieces, {}, [](const Piece& piece) {
-    return std::pair{piece.place.head, std::uint64_t{piece.place.position}};
-  });
-  std::vector<PathStep> steps;
-  for (auto next = delivery.pieces.begin(); next != delivery.pieces.end();) {
-    const Place first = next->place;
-    steps.clear();
-    for (; next != delivery.pieces.end() && next->place.head == first.head; ++next) {
-      const auto own =
-          std::span{delivery.steps_by_sender[next->sender]}.subspan(next->begin, next->size);
-      if (next->place.is_flipped) turn_round(own);
-      steps.insert(steps.end(), own.begin(), own.end());
-    }
-    choose_start(steps, first.is_on_cycle);
+  std::uint64_t begin = 0;
+  for (const PathEnd path : delivery.ends) {
+    const auto steps = std::span{delivery.steps}.subspan(begin, path.end - begin);
+    begin = path.end;
+    choose_start(steps, path.is_cycle);
     const detail::ProgramsCode call;
-    visit({steps, first.is_on_cycle});
+    visit({steps, path.is_cycle});
   }
 }
 
 /// Collective. Nothing if the job has failed.
-std::optional<Delivery> collect_paths(const Job& job, const OwnNodes& nodes) {
+std::optional<Delivery> collect_paths(const Job& job, OwnNodes nodes) {
   Crew crew{job};
   try {
     require_one_owner_each(crew, nodes);
     crew::Pulse pulse{crew};
     const Stretches stretches = find_stretches(pulse, nodes);
     pulse.finish();
-    const auto places = place_in_chains(crew, find_partners(crew, nodes, stretches));
-    return deliver(crew, nodes, stretches, places);
+    std::vector<Place> places = place_in_chains(crew, find_partners(crew, nodes, stretches));
+    return deliver(crew, nodes, stretches, std::move(places));
   } catch (const crew::JobFailed&) {
     return std::nullopt;
   } catch (const MisuseError& error) {

@@ -4,6 +4,7 @@
 
 #include <limits>
 #include <string>
+#include <vector>
 
 #include "crew/hash.hpp"
 
@@ -117,18 +118,20 @@ Stretches find_open_stretches(crew::Attendant& attendant, const Pairing& partner
     std::uint32_t size = 0;
     std::uint32_t far_end = 0;
   };
-  std::vector<std::uint32_t> loose_ends;
+  detail::LargeVector<std::uint32_t> loose_ends;
   for (std::uint32_t place = 0; place < partners.size(); ++place) {
     if (partners[place] >= elsewhere) loose_ends.push_back(place);
   }
-  std::vector<Extent> extents(loose_ends.size());
+  detail::LargeVector<Extent> extents(loose_ends.size());
   walk_together(attendant, partners, loose_ends,
                 [&](std::uint32_t walk, std::uint32_t steps, std::uint32_t place) {
                   extents[walk] = {steps + 1, place ^ 1};
                 });
 
   Stretches found;
-  std::vector<std::uint32_t> starts;
+  found.all.reserve(loose_ends.size() / 2);
+  detail::LargeVector<std::uint32_t> starts;
+  starts.reserve(loose_ends.size() / 2);
   std::uint32_t listed = 0;
   for (std::size_t walk = 0; walk < extents.size(); ++walk) {
     const std::uint32_t start = loose_ends[walk];

@@ -5,7 +5,6 @@
 #include <array>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 #include "crew/attendant.hpp"
 #include "relay/paths.hpp"
@@ -38,7 +37,7 @@ struct Stretch {
 struct Stretches {
   /// For each step of each stretch, the place by which it enters its node.
   detail::LargeVector<std::uint32_t> entries;
-  std::vector<Stretch> all;
+  detail::LargeVector<Stretch> all;
 
   std::span<const std::uint32_t> entries_of(const Stretch& stretch) const {
     return std::span{entries}.subspan(stretch.begin, stretch.size);
