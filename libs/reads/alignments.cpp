@@ -8,7 +8,6 @@
 #include <array>
 #include <climits>
 #include <new>
-#include <regex>
 #include <string_view>
 #include <utility>
 
@@ -104,7 +103,10 @@ bool has_n_in_place_of_t(Alignments reads) {
 htsFormat format_of(const RawFile& raw) {
   hts_set_log_level(HTS_LOG_OFF);
   htsFormat format{};
-  return hts_detect_format(raw.get(), &format) == 0 ? format : htsFormat{};
+  errno = 0;
+  const bool is_detected = hts_detect_format(raw.get(), &format) == 0;
+  if (!is_detected || format.format == unknown_format) throw_if_refused("a file of reads");
+  return is_detected ? format : htsFormat{};
 }
 
 /// Through a pipe, since htslib would load all its plug-ins to read from memory.
@@ -122,11 +124,18 @@ RawFile open_start_of(std::string_view text) {
 /// Up to the start of its CIGAR. htslib wants to see more columns than a long one leaves in sight.
 /// A line that starts with '>' or '@' may be the header of FASTA or FASTQ.
 bool begins_with_an_alignment(std::string_view text) {
-  constexpr std::size_t most_bytes_before_a_cigar = 1024;
-  const std::regex columns{R"((?![>@])[!-~]+\t\d+\t[!-~]+\t\d+\t\d+\t\d+[MIDNSHP=X])"};
-  text = text.substr(0, most_bytes_before_a_cigar);
-  return std::regex_search(text.begin(), text.end(), columns,
-                           std::regex_constants::match_continuous);
+  if (text.starts_with('>') || text.starts_with('@')) return false;
+  const auto take_column = [&](char lowest, char highest, std::string_view endings) {
+    const auto* const end = std::ranges::find_if(
+        text, [&](char letter) { return letter < lowest || letter > highest; });
+    if (end == text.begin() || end == text.end()) return false;
+    text = {end + 1, text.end()};
+    return endings.find(*end) != std::string_view::npos;
+  };
+  const auto take_name = [&] { return take_column('!', '~', "\t"); };
+  const auto take_number = [&] { return take_column('0', '9', "\t"); };
+  return take_name() && take_number() && take_name() && take_number() && take_number() &&
+         take_column('0', '9', "MIDNSHP=X");
 }
 
 }  // namespace

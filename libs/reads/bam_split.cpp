@@ -4,6 +4,7 @@
 #include <htslib/sam.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdint>
 #include <cstring>
 #include <memory>
@@ -84,13 +85,15 @@ std::optional<std::int64_t> guess_record(const File& file, BGZF& stream, std::ui
   for (const std::size_t window_bytes : {64 << 10, 1 << 20, 8 << 20}) {
     std::string text(window_bytes, '\0');
     const auto read = [&](std::size_t bytes) {
+      errno = 0;
       return bgzf_seek(&stream, *block, SEEK_SET) < 0 ? -1 : bgzf_read(&stream, text.data(), bytes);
     };
-    text.resize(std::max<ssize_t>(read(window_bytes), 0));
+    const auto bytes = read(window_bytes);
+    if (bytes < 0) throw_if_refused(file.name());
+    text.resize(std::max<ssize_t>(bytes, 0));
     for (std::size_t at = 0; at < text.size(); ++at) {
-      if (begins_with_records(std::string_view{text}.substr(at)) && read(at) >= 0) {
-        return bgzf_tell(&stream);
-      }
+      if (!begins_with_records(std::string_view{text}.substr(at))) continue;
+      return read(at) >= 0 ? std::optional{bgzf_tell(&stream)} : std::nullopt;
     }
   }
   return std::nullopt;
@@ -100,9 +103,7 @@ Entry entry_at(std::uint64_t virtual_offset) {
   return {.bit = 8 * (virtual_offset >> 16), .skipped = static_cast<std::uint16_t>(virtual_offset)};
 }
 
-}  // namespace
-
-std::optional<Share> survey_bam_range(crew::Attendant& attendant, const Range& range) {
+std::optional<Share> try_to_survey(crew::Attendant& attendant, const Range& range) {
   const File file = range.input.open();
   RawFile raw = open_raw(file);
   const std::unique_ptr<BGZF, int (*)(BGZF*)> stream{bgzf_hopen(raw.get(), "r"), bgzf_close};
@@ -127,6 +128,16 @@ std::optional<Share> survey_bam_range(crew::Attendant& attendant, const Range& r
     attendant.tick();
   }
   if (bgzf_tell(stream) != *end) return std::nullopt;
+  return share;
+}
+
+}  // namespace
+
+std::optional<Share> survey_bam_range(crew::Attendant& attendant, const Range& range) {
+  errno = 0;
+  std::optional<Share> share = try_to_survey(attendant, range);
+  // Where a file is cut must follow from its bytes alone.
+  if (!share) throw_if_refused(range.input.path);
   return share;
 }
 

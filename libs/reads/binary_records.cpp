@@ -54,22 +54,26 @@ class BinaryRecords : public AlignmentRecords {
       throw Malformed("it lacks its end block, so the file is truncated");
     }
     errno = 0;
-    header_.reset(sam_hdr_read(stream_.get()));
-    if (!header_) throw_bad_header();
+    // Only the first share reads it, since it may name millions of references.
+    if (begin.bit == 0) header_.reset(sam_hdr_read(stream_.get()));
+    if (begin.bit == 0 && !header_) throw_bad_header();
     if (format == cram) {
       decode_only_reads(*stream_);
       reference_.emplace(*stream_, *header_, reference, attendant);
     }
-    if (begin.bit > 0 && bgzf_seek(stream_->fp.bgzf, virtual_offset_of(begin), SEEK_SET) < 0)
+    if (begin.bit > 0 && bgzf_seek(stream_->fp.bgzf, virtual_offset_of(begin), SEEK_SET) < 0) {
+      throw_if_refused(file.name());
       throw_changed(file.name());
+    }
     if (end) end_ = virtual_offset_of(*end);
   }
 
   bool read(bam1_t& record) override {
     if (is_at_end_of_share()) return false;
     errno = 0;
-    const int result = sam_read1(stream_.get(), header_.get(), &record);
-    if (result < -1) throw_if_refused(file_);
+    const int result = header_ ? sam_read1(stream_.get(), header_.get(), &record)
+                               : bam_read1(stream_->fp.bgzf, &record);
+    if (result < -1) throw_if_refused(file_.name());
     const bool has_ended = result == -1;
     prove_up_to(has_ended ? file_.size() : file_offset());
     if (result < -1) {
@@ -85,7 +89,7 @@ class BinaryRecords : public AlignmentRecords {
 
  private:
   [[noreturn]] void throw_bad_header() const {
-    throw_if_refused(file_);
+    throw_if_refused(file_.name());
     throw Malformed("its header is damaged or truncated");
   }
 
@@ -93,7 +97,11 @@ class BinaryRecords : public AlignmentRecords {
     try {
       reference_->verify_sequence(number);
     } catch (const OtherSequence&) {
-      const auto look = [this] { holds_own_bases_ = can_do_without_reference(file_); };
+      const auto look = [this] {
+        errno = 0;
+        holds_own_bases_ = can_do_without_reference(file_);
+        if (!holds_own_bases_) throw_if_refused(file_.name());
+      };
       attendant_ != nullptr ? attendant_->attend_during(look) : look();
       if (!holds_own_bases_) throw;
     }

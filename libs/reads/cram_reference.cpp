@@ -8,12 +8,14 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstdlib>
 #include <set>
 #include <string_view>
 
 #include "crew/attendant.hpp"
 #include "reads/byte_source.hpp"
+#include "reads/refusals.hpp"
 
 namespace relay::reads {
 namespace {
@@ -22,8 +24,11 @@ namespace {
 std::string tag_of_sequence(sam_hdr_t& header, const std::string& name, const char* tag) {
   kstring_t value = KS_INITIALIZE;
   const std::unique_ptr<kstring_t, void (*)(kstring_t*)> owner{&value, ks_free};
-  return sam_hdr_find_tag_id(&header, "SQ", "SN", name.c_str(), tag, &value) == 0 ? ks_c_str(&value)
-                                                                                  : "";
+  errno = 0;
+  if (sam_hdr_find_tag_id(&header, "SQ", "SN", name.c_str(), tag, &value) == 0)
+    return ks_c_str(&value);
+  throw_if_refused("CRAM");
+  return "";
 }
 
 /// Without REF_PATH, htslib asks a public server for any MD5 that its cache lacks. That variable is
@@ -52,7 +57,9 @@ CramReference::CramReference(htsFile& stream, sam_hdr_t& header, const std::stri
     if (::access(given.c_str(), R_OK) != 0) throw_file_error("open", "--reference " + given);
     attend_during([&] { IndexedFasta::index_if_needed(given); });
     std::optional<IndexedFasta> fasta = IndexedFasta::open(given);
+    errno = 0;
     if (!fasta || hts_set_fai_filename(&stream, given.c_str()) != 0) {
+      throw_if_refused(given);
       throw Malformed(fmt::format(
           "--reference {} is not FASTA, plain or from bgzip, or its index can't be written beside "
           "it. `samtools faidx` says which",

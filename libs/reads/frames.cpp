@@ -8,10 +8,13 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <cstdint>
 #include <new>
 #include <string_view>
 #include <vector>
+
+#include "reads/refusals.hpp"
 
 namespace relay::reads {
 namespace {
@@ -123,8 +126,10 @@ class Frames : public ByteSource {
 
   Step decode_lz4(std::span<char> room) {
     Step step{unread_.size(), room.size()};
+    errno = 0;
     const std::size_t result = LZ4F_decompress(lz4_.get(), room.data(), &step.text_bytes,
                                                unread_.data(), &step.used_bytes, nullptr);
+    if (LZ4F_isError(result) != 0) throw_if_refused(file_.name());
     if (LZ4F_isError(result) != 0) throw_damaged(LZ4F_getErrorName(result));
     step.has_ended = result == 0;
     return step;

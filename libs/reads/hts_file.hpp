@@ -12,6 +12,7 @@
 
 #include "reads/byte_source.hpp"
 #include "reads/file.hpp"
+#include "reads/refusals.hpp"
 
 namespace relay::reads {
 
@@ -27,13 +28,6 @@ inline RawFile open_raw(const File& file) {
   if (raw) return raw;
   ::close(descriptor);
   throw std::bad_alloc{};
-}
-
-/// For a call of htslib that has failed, and found errno at zero. Only errno tells a process that
-/// lacks something from a file that is damaged.
-inline void throw_if_refused(const File& file) {
-  if (errno == ENOMEM) throw std::bad_alloc{};
-  if (errno == EMFILE || errno == ENFILE) throw_file_error("read", file.name());
 }
 
 /// As htslib names a place in BGZF.

@@ -11,6 +11,7 @@
 #include "reads/alignments.hpp"
 #include "reads/inflater.hpp"
 #include "reads/kernel_figures.hpp"
+#include "reads/refusals.hpp"
 #include "reads/unpacker.hpp"
 
 namespace relay::reads {
@@ -105,7 +106,7 @@ void InputFile::examine(File file, bool holds_it_open) {
   identity = crew::hash_text(version.name_for_all_hosts(file.descriptor()));
   const std::string head = sample_at(file, 0);
   fingerprint = bytes + crew::hash_text(head + sample_at(file, bytes - head.size()));
-  try {
+  const auto look = [&] {
     find_packing(*this, file);
     // For the first record of CRAM, every process would load a chromosome.
     std::optional<Format> found = Format::fasta;
@@ -118,7 +119,11 @@ void InputFile::examine(File file, bool holds_it_open) {
     }
     has_records = found.has_value();
     format = found.value_or(Format::fasta);
+  };
+  try {
+    look();
   } catch (const Malformed& malformed) {
+    confirm_fault(path, look);
     throw std::runtime_error(fmt::format("{}, record 1: {}", path, malformed.what()));
   }
   if (holds_it_open) held = std::make_shared<File>(std::move(file));

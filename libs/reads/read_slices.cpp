@@ -24,6 +24,17 @@ struct FromVisit {
   std::exception_ptr exception;
 };
 
+/// The readers advise the flags of relay-kmer, which are options here.
+std::string message_of(const std::exception& error) {
+  std::string message = error.what();
+  for (const auto& [flag, option] : {std::pair{" --reference", " the option reference"},
+                                     {" --allow-no-end-block", " the option may_lack_end_block"}}) {
+    if (const std::size_t at = message.find(flag); at != std::string::npos)
+      message.replace(at, std::string_view{flag}.size(), option);
+  }
+  return message;
+}
+
 /// Gives a slice the records that begin in it, whole.
 class ReadCollector final : public reads::LetterSink {
  public:
@@ -143,9 +154,10 @@ Status ReadSlices::open(const Job& job) {
   } catch (const reads::NoDescriptor& lack) {
     throw os::Exhausted(lack.what());
   } catch (const std::runtime_error& error) {
+    if (os::lack_behind(error) != nullptr) throw;
     // Its disk may be old or empty, and the others can go on without it.
-    if (is_newcomer) throw Error(error.what());
-    return crew.abort(error.what(), Reason::aborted);
+    if (is_newcomer) throw Error(message_of(error));
+    return crew.abort(message_of(error), Reason::aborted);
   }
 }
 
@@ -184,8 +196,9 @@ void ReadSlices::for_each_read(std::uint64_t slice,
   } catch (const reads::NoDescriptor& lack) {
     throw os::Exhausted(lack.what());
   } catch (const std::runtime_error& error) {
-    if (files.is_told) throw os::LacksInput(error.what());
-    throw Error(error.what());
+    if (os::lack_behind(error) != nullptr) throw;
+    if (files.is_told) throw os::LacksInput(message_of(error));
+    throw Error(message_of(error));
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <charconv>
 #include <cstdlib>
 #include <filesystem>
@@ -16,6 +17,7 @@
 #include <vector>
 
 #include "reads/byte_source.hpp"
+#include "reads/refusals.hpp"
 
 namespace relay::reads {
 namespace {
@@ -103,8 +105,10 @@ std::vector<std::string> search_patterns() {
 void IndexedFasta::index_if_needed(const std::string& path) {
   if (!is_readable(path) || is_readable(path + ".fai")) return;
   const std::string draft = fmt::format("{}.{}.{:x}", path, ::getpid(), std::random_device{}());
+  errno = 0;
   const bool is_built =
       fai_build3(path.c_str(), (draft + ".fai").c_str(), (draft + ".gzi").c_str()) == 0;
+  const int error = is_built ? 0 : errno;
   // Only FASTA from bgzip has a .gzi. Whoever finds the .fai must find that too.
   for (const char* const ending : {".gzi", ".fai"}) {
     if (is_built && !is_readable(path + ".fai")) {
@@ -113,13 +117,17 @@ void IndexedFasta::index_if_needed(const std::string& path) {
     }
     ::unlink((draft + ending).c_str());
   }
+  errno = error;
+  throw_if_refused(path);
 }
 
 std::optional<IndexedFasta> IndexedFasta::open(const std::string& path) {
   if (!is_readable(path)) return std::nullopt;
-  faidx_t* const index = fai_load3(path.c_str(), nullptr, nullptr, /*flags=*/0);
-  if (index == nullptr) return std::nullopt;
-  return IndexedFasta{path, index};
+  errno = 0;
+  if (faidx_t* const index = fai_load3(path.c_str(), nullptr, nullptr, /*flags=*/0))
+    return IndexedFasta{path, index};
+  throw_if_refused(path);
+  return std::nullopt;
 }
 
 bool IndexedFasta::has(const std::string& name) const {
@@ -133,9 +141,11 @@ SequenceDigest IndexedFasta::digest_of(const std::string& name) const {
   const hts_pos_t length = faidx_seq_len(index_.get(), name.c_str());
   for (hts_pos_t first = 0; first < length; first += piece_bytes) {
     hts_pos_t bytes = 0;
+    errno = 0;
     const std::unique_ptr<char, void (*)(void*)> piece{
         faidx_fetch_seq64(index_.get(), name.c_str(), first, first + piece_bytes - 1, &bytes),
         std::free};
+    if (!piece) throw_if_refused(path());
     if (!piece) break;
     digester.add({piece.get(), static_cast<std::size_t>(bytes)});
   }

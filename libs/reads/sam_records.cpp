@@ -1,5 +1,6 @@
 // SAM's lines are cut here and only parsed by htslib, whose own reader takes a line that lacks its
 // end for a whole one, makes an N of each U, and knows few packings.
+#include <cerrno>
 #include <new>
 #include <span>
 #include <string_view>
@@ -7,6 +8,7 @@
 
 #include "reads/alignment_records.hpp"
 #include "reads/line_reader.hpp"
+#include "reads/refusals.hpp"
 
 namespace relay::reads {
 namespace {
@@ -43,7 +45,9 @@ class SamRecords : public AlignmentRecords {
       if (line_.empty() || is_of_header(line_)) continue;
       replace_uracil(line_);
       kstring_t line{line_.size(), line_.size() + 1, line_.data()};
+      errno = 0;
       if (sam_parse1(&line, header_.get(), &record) >= 0) return true;
+      throw_if_refused("SAM");
       throw Malformed("the alignment that follows is damaged or truncated");
     }
     return false;

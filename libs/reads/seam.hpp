@@ -10,8 +10,8 @@
 
 namespace relay::reads {
 
-/// In bytes of text from the entry. Nothing if the file ends first, or if it would lie beyond
-/// `limit`. Throws Malformed.
+/// In bytes of text from the entry. Nothing if the file ends first, or if an entry at `limit`
+/// would have the same. Throws Malformed.
 std::optional<std::uint64_t> find_seam(crew::Attendant& attendant, const InputFile& input,
                                        const File& file, const Entry& entry, std::uint64_t limit);
 

@@ -5,6 +5,7 @@
 #include <limits>
 #include <stdexcept>
 
+#include "reads/refusals.hpp"
 #include "reads/seam.hpp"
 
 namespace relay::reads {
@@ -43,9 +44,8 @@ class ShareParser {
     const auto seam_after = [&](const Entry& entry, std::uint64_t limit) {
       return find_seam(attendant_, share_.input, file, entry, limit);
     };
-    // A line of FASTA may span thousands of shares. One in which no line begins has no letters.
-    const bool is_fasta = share_.input.format == Format::fasta;
-    const std::uint64_t limit = is_fasta && share_.end ? share_.text_bytes : end_of_file;
+    // A line or a record may span thousands of shares, which then have no letters.
+    const std::uint64_t limit = share_.end ? share_.text_bytes : end_of_file;
     const auto first_seam = has_seams ? seam_after(share_.begin, limit) : 0;
     const auto last_seam =
         has_seams && first_seam && share_.end ? seam_after(*share_.end, end_of_file) : std::nullopt;
@@ -68,7 +68,7 @@ class ShareParser {
       piece->ends_line ? attendant_.tick() : attendant_.attend();
     }
     parser_.finish();
-    if (is_fasta && first_seam) read_overhang(lines);
+    if (share_.input.format == Format::fasta && first_seam) read_overhang(lines);
     sink_.end_share();
     return {parser_.records()};
   }
@@ -97,6 +97,10 @@ ParsedShare parse_share(crew::Attendant& attendant, const Share& share, LetterSi
   try {
     return parser.run();
   } catch (const Malformed& malformed) {
+    confirm_fault(share.input.path, [&] {
+      LetterSink nothing;
+      ShareParser{attendant, share, nothing}.run();
+    });
     if (!share.is_whole_file()) report_first_fault(attendant, share.input);
     parser.throw_at_record(malformed);
   }
@@ -111,7 +115,7 @@ void report_first_fault(crew::Attendant& attendant, const InputFile& input) {
   } catch (const Malformed& malformed) {
     parser.throw_at_record(malformed);
   }
-  throw std::runtime_error(fmt::format(
+  throw SoundOnlyAsAWhole(fmt::format(
       "{} is sound as a whole, but not in parts. Either a host has misread it, or its qualities "
       "are wrapped so that they look like records; then unwrap them",
       input.path));

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <stdexcept>
 #include <string_view>
 
 #include "crew/attendant.hpp"
@@ -34,6 +35,11 @@ struct ParsedShare {
   std::uint64_t records = 0;
   /// If the share is a part of a gzipped file.
   std::optional<Checksums> checksums;
+};
+
+class SoundOnlyAsAWhole : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 /// An error names the file and its first bad record, whichever share finds a fault.

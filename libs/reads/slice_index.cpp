@@ -185,25 +185,48 @@ void refuse_repeats(Crew& crew, std::span<const InputFile> inputs, const TotalsB
   }
 }
 
-/// Collective. It also checks every record, and the checksums of gzip that span slices.
-std::vector<std::uint64_t> number_reads(Crew& crew, std::span<const InputFile> inputs,
-                                        const SliceIndex& index, bool allows_repeats) {
-  struct Finding {
-    ParsedShare parsed;
-    ReadTotals totals;
-  };
+struct ParsedSlice {
+  ParsedShare parsed;
+  ReadTotals totals;
+};
+
+/// Collective. The lead gets one for each slice. FASTQ whose qualities pass for records, as they
+/// may if its lines are very short, becomes one slice.
+std::vector<ParsedSlice> parse_slices(Crew& crew, std::span<const InputFile> inputs,
+                                      SliceIndex& index, bool needs_totals) {
+  std::vector<std::uint64_t> uncuttable;
   const auto parse = [&](std::uint64_t slice, crew::Attendant& attendant) {
+    const std::uint64_t input = index.cuts[slice].input;
+    if (!uncuttable.empty() && uncuttable.back() == input) return ParsedSlice{};
     Tally tally;
     LetterSink nothing;
-    const ParsedShare parsed = parse_share(attendant, index.share_of(slice, inputs),
-                                           allows_repeats || inputs.size() == 1 ? nothing : tally);
-    tally.totals.records = parsed.records;
-    return Finding{parsed, tally.totals};
+    try {
+      const ParsedShare parsed =
+          parse_share(attendant, index.share_of(slice, inputs), needs_totals ? tally : nothing);
+      tally.totals.records = parsed.records;
+      return ParsedSlice{parsed, tally.totals};
+    } catch (const SoundOnlyAsAWhole&) {
+      uncuttable.push_back(input);
+      return ParsedSlice{};
+    }
   };
+  std::vector<ParsedSlice> found = share_out<ParsedSlice>(crew, index.cuts.size(), parse);
+  const std::vector<std::uint64_t> of_all = broadcast(crew, gather_all(crew, uncuttable));
+  if (of_all.empty()) return found;
+  std::erase_if(index.cuts, [&](const auto& cut) {
+    return cut.bit > 0 && std::ranges::binary_search(of_all, cut.input);
+  });
+  return parse_slices(crew, inputs, index, needs_totals);
+}
+
+/// Collective. It also checks every record, and the checksums of gzip that span slices.
+std::vector<std::uint64_t> number_reads(Crew& crew, std::span<const InputFile> inputs,
+                                        SliceIndex& index, bool allows_repeats) {
   std::vector<std::uint64_t> first_reads{0};
   std::vector<Checksums> checksums;
   TotalsByInput totals;
-  for (const auto& [parsed, own] : share_out<Finding>(crew, index.cuts.size(), parse)) {
+  const bool needs_totals = !allows_repeats && inputs.size() > 1;
+  for (const auto& [parsed, own] : parse_slices(crew, inputs, index, needs_totals)) {
     totals[index.cuts[checksums.size()].input] += own;
     first_reads.push_back(first_reads.back() + parsed.records);
     checksums.push_back(parsed.checksums.value_or(Checksums{}));

@@ -19,10 +19,12 @@ class Unpacker : public ByteSource {
  public:
   explicit Unpacker(const File& file) : packed_(file, 0) {
     if (!archive_) throw std::bad_alloc{};
-    archive_read_support_filter_xz(archive_.get());
-    archive_read_support_filter_bzip2(archive_.get());
-    archive_read_support_format_raw(archive_.get());
-    archive_read_support_format_empty(archive_.get());
+    for (const auto support :
+         {archive_read_support_filter_xz, archive_read_support_filter_bzip2,
+          archive_read_support_format_raw, archive_read_support_format_empty}) {
+      if (support(archive_.get()) == ARCHIVE_FATAL) throw std::bad_alloc{};
+    }
+    errno = 0;
     check(archive_read_open(archive_.get(), this, nullptr, refill, nullptr));
     archive_entry* entry = nullptr;
     is_empty_ = check(archive_read_next_header(archive_.get(), &entry)) == ARCHIVE_EOF;
@@ -46,6 +48,7 @@ class Unpacker : public ByteSource {
   /// Each block of xz may have a larger dictionary, and libarchive does not tell of that.
   std::size_t unpack(std::span<char> room) {
     const auto before = may_grow_ ? mapped_private_bytes() : std::nullopt;
+    errno = 0;
     const std::size_t bytes = check(archive_read_data(archive_.get(), room.data(), room.size()));
     if (before)
       grown_bytes_ += static_cast<std::int64_t>(mapped_private_bytes().value_or(*before) - *before);
@@ -67,7 +70,7 @@ class Unpacker : public ByteSource {
   la_ssize_t check(la_ssize_t result) const {
     if (read_error_) std::rethrow_exception(read_error_);
     if (result >= 0) return result;
-    if (archive_errno(archive_.get()) == ENOMEM) throw std::bad_alloc{};
+    if (archive_errno(archive_.get()) == ENOMEM || errno == ENOMEM) throw std::bad_alloc{};
     const char* const cause = archive_error_string(archive_.get());
     throw Malformed(fmt::format("the compressed data is damaged or truncated ({})",
                                 cause != nullptr ? cause : "libarchive does not say how"));

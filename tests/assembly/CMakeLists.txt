@@ -23,4 +23,12 @@ if(NOT RELAY_SANITIZE)
   target_link_libraries(assembly-drill PRIVATE Relay::reads Relay::paths)
   add_executable(assembly-model model.cpp)
   add_assembly_tests(kmer assembly Shapes Kills RealReads)
+
+  add_executable(paths-memory paths_memory.cpp)
+  target_link_libraries(paths-memory PRIVATE Relay::paths)
+  add_assembly_tests(kmer libraries Sizes)
+
+  add_executable(refused-reader refused_reader.cpp)
+  target_link_libraries(refused-reader PRIVATE Relay::reads relay_libs_internals relay_internals refuser)
+  add_assembly_tests(kmer refusals Reads)
 endif()

@@ -2,6 +2,7 @@
 
 import gzip
 import random
+import re
 import shutil
 import subprocess
 import unittest
@@ -68,6 +69,18 @@ class Slices(unittest.TestCase):
         text = fasta(reads, width=10**9)
         self.check(self.attempt({"a.fa": text}, 500), reads, 2)
         self.check(self.attempt({"a.gz": gzip.compress(text, 1)}, 1), reads, 2)
+
+    def test_fastq_whose_qualities_pass_for_records_is_one_slice(self):
+        reads = ["ACGT" * 40] * 50
+        wrapped = "".join("@r\n" + "\n".join(read + "+" + "@I+I" * 40) + "\n" for read in reads)
+        few = self.many[:500]
+        self.check(self.attempt({"a": fastq(few), "b": wrapped.encode()}, 900), few + reads, 50)
+
+    def test_its_advice_names_its_own_options(self):
+        header = b"\x1f\x8b\x08\x04" + bytes(6) + b"\x06\0BC\x02\0"
+        rest = gzip.compress(b">0\nACGT\n")[10:]
+        result = self.attempt({"a.gz": header + (len(rest) + 17).to_bytes(2, "little") + rest}, 99)
+        self.assertIn("give the option may_lack_end_block", result.stderr)
 
     def test_one_gzipped_file_is_cut(self):
         self.check(self.attempt({"a.gz": self.gzipped}, 1), self.many, 4)
@@ -170,6 +183,24 @@ class Paths(unittest.TestCase):
             result = programs.run([*programs.launcher(2), programs.program("random-paths"), how])
             self.assertEqual(result.stderr.count("node 7 was added to Paths twice"), 2,
                              result.stderr)
+
+
+class Sizes(unittest.TestCase):
+    setUp, attempt, check = Slices.setUp, Slices.attempt, Slices.check
+
+    def test_a_record_of_fastq_is_not_read_again_for_each_slice_that_it_spans(self):
+        reads = ["".join(random.Random(seed).choices("ACGT", k=3_000_000)) for seed in range(6)]
+        text = "".join(f"@r\n{read}\n+\n{'@' * len(read)}\n" for read in reads).encode()
+        result = self.attempt({"a.fq": text}, 20000, 1, AFTER_OPEN="grep rchar /proc/$PPID/io >&2")
+        self.check(result, reads, 2)
+        self.assertLess(int(re.search(r"rchar: (\d+)", result.stderr)[1]), 50 * len(text))
+
+    def test_paths_keeps_to_the_manuals_figure_though_no_neighbours_share_a_process(self):
+        for path_length, steps_a_node in [(1, 1), (100, 1), (10**9, 2)]:
+            with self.subTest(path_length):
+                result = programs.run([*programs.launcher(2), programs.program("paths-memory"),
+                                       1_100_000, path_length, 1])
+                self.assertLessEqual(int(result.stdout), 60 + 32 * steps_a_node, result.stderr)
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from programs import program
 
 
 def count(kind, nth, lasts):
-    """Rank 1 is refused from the first commit on. Rank 3 dies in the second phase."""
+    """Rank 1 is refused from the first commit on. Rank 2 dies in the second phase."""
     import ctypes
     refuser = ctypes.CDLL(None)
     refuser.has_refused.restype = ctypes.c_bool
@@ -28,7 +28,7 @@ def count(kind, nth, lasts):
         for number in state.phases(2):
             if (job.generation, launch_rank, number) == (0, 1, 1):
                 refuser.refuse(kind.encode(), ctypes.c_long(nth), lasts)
-            if (job.generation, launch_rank, number) == (0, 3, 1):
+            if (job.generation, launch_rank, number) == (0, 2, 1):
                 signal.raise_signal(signal.SIGKILL)
             total.add([0], 100 * (job.rank == 0))
         state.run_resumable(total, 5, make, phase=2)
@@ -42,11 +42,11 @@ def count(kind, nth, lasts):
 class Refusals(unittest.TestCase):
     def is_refused(self, kind, nth):
         """Returns whether the job came as far as that one."""
-        outcome = run(count, kind, nth, nth % 2 == 0, nodes=4,
+        outcome = run(count, kind, nth, nth % 2 == 0, processes=3, nodes=3,
                       flags=["--restart", "env", "LD_PRELOAD=" + program("librefuser.so")])
         self.assertEqual(outcome.status, 0, (nth, outcome))
         self.assertEqual({result[0] for result in outcome.results.values()}, {210}, (nth, outcome))
-        self.assertGreaterEqual(outcome.results.keys(), {0, 2}, (nth, outcome))
+        self.assertIn(0, outcome.results, (nth, outcome))
         return "rank 1" in outcome.stderr or outcome.results[1][2]
 
     def sweep(self, kind):
@@ -62,7 +62,7 @@ class Refusals(unittest.TestCase):
         self.sweep("descriptor")
 
     def test_a_script_that_is_refused_a_thread_is_replaced(self):
-        def program_():
+        def starve():
             import ctypes
             checkpoints = relay.Checkpoints()
 
@@ -75,7 +75,7 @@ class Refusals(unittest.TestCase):
 
             return relay.Job.join().run_with_recovery(attempt, replacement_wait=60)
 
-        outcome = run(program_,
+        outcome = run(starve,
                       flags=["--restart", "env", "LD_PRELOAD=" + program("librefuser.so")])
         self.assertEqual(outcome.results, dict.fromkeys(range(4), 4))
         self.assertIn("lacks threads", outcome.stderr)

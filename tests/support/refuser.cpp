@@ -21,13 +21,15 @@ enum Kind : char { descriptor = 'd', thread = 't', allocation = 'a' };
 
 std::atomic<char> refused_kind = 0;
 std::atomic<long> left = 0;
+std::atomic<std::size_t> refused_bytes = 0;
 std::atomic<bool> is_lasting = false;
 std::atomic<bool> has_struck = false;
 
-bool refuses(Kind kind) {
+bool refuses(Kind kind, std::size_t bytes = 0) {
   if (refused_kind != kind) return false;
   const long place = --left;
-  if (place > 0 || (place < 0 && !is_lasting)) return false;
+  if (place == 0) refused_bytes = bytes;
+  if (place > 0 || (place < 0 && (!is_lasting || bytes < refused_bytes))) return false;
   has_struck = true;
   errno = kind == descriptor ? EMFILE : kind == thread ? EAGAIN : ENOMEM;
   return true;
@@ -65,17 +67,17 @@ bool has_refused() {
 
 void* refusing_malloc(std::size_t bytes) __asm__("malloc");
 void* refusing_malloc(std::size_t bytes) {
-  return refuses(allocation) ? nullptr : __libc_malloc(bytes);
+  return refuses(allocation, bytes) ? nullptr : __libc_malloc(bytes);
 }
 
 void* refusing_calloc(std::size_t count, std::size_t bytes) __asm__("calloc");
 void* refusing_calloc(std::size_t count, std::size_t bytes) {
-  return refuses(allocation) ? nullptr : __libc_calloc(count, bytes);
+  return refuses(allocation, count * bytes) ? nullptr : __libc_calloc(count, bytes);
 }
 
 void* refusing_realloc(void* old, std::size_t bytes) __asm__("realloc");
 void* refusing_realloc(void* old, std::size_t bytes) {
-  return bytes > 0 && refuses(allocation) ? nullptr : __libc_realloc(old, bytes);
+  return bytes > 0 && refuses(allocation, bytes) ? nullptr : __libc_realloc(old, bytes);
 }
 
 REFUSE_IF(pthread_create, refuses(thread), EAGAIN)

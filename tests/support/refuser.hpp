@@ -5,7 +5,7 @@
 extern "C" {
 
 /// `kind` is "descriptor", "thread" or "allocation". It refuses the nth from now on, counted from
-/// 1, and if `lasts` all that follow. Zero refuses nothing more.
+/// 1, and if `lasts` all that follow and are no smaller. Zero refuses nothing more.
 void refuse(const char* kind, long nth, bool lasts);
 bool has_refused();
 }
