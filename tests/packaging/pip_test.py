@@ -1,8 +1,12 @@
 """pip installs the Python package and the launcher from the sdist, with no package index.
 
-It builds with Clang and warnings as errors, since the other tests of the package are GCC's build.
+It builds with Clang and warnings as errors, since the other tests of the package are GCC's build. For the
+same reason it uses OLDEST_PYTHON if that names one: the oldest that the package accepts, with NumPy,
+pybind11, setuptools and wheel.
 """
 
+import os
+import re
 import shutil
 import sys
 import unittest
@@ -16,7 +20,11 @@ class Pip(unittest.TestCase):
         user = User(self.addCleanup)
         checkout = user.copy(SOURCE, "checkout")
         venv = user.home / "venv"
-        user.run(sys.executable, "-m", "venv", "--system-site-packages", venv)
+        oldest = os.environ.get("OLDEST_PYTHON")
+        if oldest:
+            least = re.search(r'requires-python = ">=(.*)"', (SOURCE / "pyproject.toml").read_text())
+            self.assertIn(f"Python {least[1]}.", user.run(oldest, "--version"))
+        user.run(oldest or sys.executable, "-m", "venv", "--system-site-packages", venv)
         user.run("env", "-C", checkout, venv / "bin/python", "-c",
                  f"from setuptools import build_meta; build_meta.build_sdist('{user.home}')")
         example = shutil.copy(checkout / "examples/histogram.py", user.home)
@@ -28,6 +36,10 @@ class Pip(unittest.TestCase):
         output = user.run("relay", "run", "-n", "4", "--emulate-nodes", "2", "python", example,
                           PATH=str(venv / "bin"))
         self.assertEqual(output, "4 processes counted 1600000 samples\n")
+
+        user.run(venv / "bin/python", "-c", "import importlib, pkgutil, relay\n"
+                 "for module in pkgutil.iter_modules(relay.__path__):\n"
+                 "    importlib.import_module('relay.' + module.name)")
 
         # Here the agent comes out of the package's own library.
         for mpirun in (["mpirun.openmpi", "--oversubscribe"], ["mpiexec.mpich"]):
