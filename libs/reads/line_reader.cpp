@@ -34,9 +34,10 @@ std::optional<LinePiece> LineReader::next() {
     const std::size_t newline = unread_.find('\n');
     if (newline != std::string_view::npos) return take(newline + 1, /*ends_line=*/true);
     if (unread_.size() == buffer_.size()) {
-      // Blanks stay behind, since the line may end after them.
+      // Blanks stay behind, since the line may end after them, unless there is nothing else.
       const std::size_t bytes = without_trailing_blanks(unread_).size();
-      return take(std::clamp<std::size_t>(bytes, 1, unread_.size() - 1), /*ends_line=*/false);
+      const std::size_t most = unread_.size() - 1;
+      return take(bytes == 0 ? most : std::min(bytes, most), /*ends_line=*/false);
     }
   } while (refill());
   if (unread_.empty()) return std::nullopt;

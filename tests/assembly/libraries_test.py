@@ -195,6 +195,10 @@ class Sizes(unittest.TestCase):
         self.check(result, reads, 2)
         self.assertLess(int(re.search(r"rchar: (\d+)", result.stderr)[1]), 50 * len(text))
 
+    def test_nor_is_a_long_run_of_blanks_for_each_of_them(self):
+        self.check(self.attempt({"a.fa": b">0" + b" " * 50_000_000 + b"\nACGT\n"}, 10**7, 1),
+                   ["ACGT"], 1)
+
     def test_paths_keeps_to_the_manuals_figure_though_no_neighbours_share_a_process(self):
         for path_length, steps_a_node in [(1, 1), (100, 1), (10**9, 2)]:
             with self.subTest(path_length):

@@ -186,7 +186,7 @@ class Alignments(InputTest):
         (self.directory / "genome.fa").rename(self.directory / "moved.fa")
         # htslib names the file that it has looked for.
         self.assertRegex(self.count("in.cram").stderr,
-                         r"\A.*genome.fa: No such.*\nrelay-kmer: in.cram.*--reference\n")
+                         r"\A(.*genome.fa: No such.*\n){2}relay-kmer: in.cram.*--reference\n")
         self.write("other.fa", f">g\n{self.genome[::-1]}\n")
         self.refuses("in.cram.*--reference", "in.cram", "--reference", "other.fa")
         self.refuses("--reference absent", "in.cram", "--reference", "absent")
