@@ -18,3 +18,10 @@ file(GLOB pages CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURC
 foreach(page README.md ${pages})
   add_docs_test(samples.${page} 4 samples_test.py ${page})
 endforeach()
+
+add_library(strike MODULE faults/strike.cpp)
+target_link_libraries(strike PRIVATE ${CMAKE_DL_LIBS})
+set_target_properties(strike PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+foreach(kind Fragments Programs)
+  add_docs_test(faults.${kind} 3 faults_test.py -v ${kind})
+endforeach()

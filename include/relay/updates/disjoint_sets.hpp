@@ -2,7 +2,7 @@
 //
 //   relay::DisjointSets components{updates, vertices};
 //   for (const auto [from, to] : edges) components.join(from, to);
-//   if (components.finish() == relay::Status::done) components.for_each_local(use);
+//   if (components.finish() == relay::Status::done) components.local().for_each(use);
 #pragma once
 
 #include <algorithm>
