@@ -236,7 +236,7 @@ void Formation::await_addresses(Time now) {
     if (!is_last_call_over(silent, now)) return;
     for (const auto& [node, trouble] : silent) seats_[node].trouble = trouble;
   }
-  Directory directory;
+  Directory& directory = directory_.emplace();
   for (int node = 0; node < std::ssize(seats_); ++node) {
     if (seats_[node].trouble) continue;
     directory.agents.push_back(seats_[node].address.value());

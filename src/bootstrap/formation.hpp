@@ -33,6 +33,11 @@ struct Seat {
   /// The broadcast that is under way has yet to come to it. One that takes the seat is owed
   /// nothing.
   bool is_owed_a_message = false;
+  /// Since the announcement. After a new call, the first `repeated` are those once more.
+  std::size_t messages_heard = 0;
+  std::size_t repeated = 0;
+  /// Its channel has broken, and it is vacated then.
+  Time kept_until = never;
 
   /// Its host's kernel has all that it was sent, or it has gone.
   bool is_served() const {
@@ -62,6 +67,8 @@ class Formation {
   bool has_told_all() const { return !broadcast_ || broadcast_->is_done(); }
 
   Phase phase() const { return phase_; }
+  /// Once it has gone out.
+  const std::optional<Directory>& directory() const { return directory_; }
   // Once it has formed.
   const RankLayout& layout() const { return layout_; }
   Roster take_roster() { return std::move(roster_); }
@@ -110,6 +117,7 @@ class Formation {
   Duration patience_;
   Phase phase_ = Phase::announcing;
   std::string other_jobs_call_;
+  std::optional<Directory> directory_;
   /// Those of the directory, once that has gone out.
   std::unordered_map<AgentId, int> seat_of_agent_;
   LastCall last_call_{patience_};

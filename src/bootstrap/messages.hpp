@@ -20,8 +20,12 @@
 //                      Announcement      ->     with a RunningJob
 //                                        <-     DescriptorWanted, unless it knows as much
 //                      JobDescriptor     ->
+//
+// If the channel breaks before the job has formed, the agent calls again, and each end repeats all
+// that it has said.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -76,6 +80,10 @@ struct Announcement {
   bool is_rerun = false;
   /// From node rank 0 of a rerun: the hosts beyond --nodes that are still in the earlier job.
   int added_hosts = 0;
+  /// RendezvousClient fills these in: a random number that all its calls have, and whether this one
+  /// counts on the seat of an earlier one.
+  std::uint64_t caller = 0;
+  bool has_a_seat = false;
 
   RankLayout::Share share() const { return {process_count, spare_count, cores_key, kernel_key}; }
   static auto fields(auto& self) {
@@ -83,7 +91,7 @@ struct Announcement {
                     self.host, self.cores_key, self.job, self.identity, self.may_rejoin,
                     self.is_name_spent, self.kernel_key, self.min_nodes, self.is_joining,
                     self.settings, self.rendezvous, self.is_first_start, self.is_rerun,
-                    self.added_hosts);
+                    self.added_hosts, self.caller, self.has_a_seat);
   }
 };
 
@@ -155,8 +163,12 @@ using EndedWell = Signal<13>;
 /// dead launcher is a reset.
 using SeatProbe = Signal<15>;
 
-/// The job here has another name. The launcher's own may yet come to this address.
+/// The job here has another name, or not the seat that the caller counts on. A launcher's own job
+/// may yet come to this address.
 using OtherJob = Signal<16>;
+
+/// How long a seat is kept for an agent whose channel has broken. An exit can look the same.
+inline constexpr std::chrono::seconds time_to_call_again{5};
 
 /// For whoever meant it to be one job.
 inline constexpr const char* advice_to_name_the_job =

@@ -14,6 +14,8 @@ constexpr Duration last_call_interval = 500ms;
 /// The kernel's own retries grow too far apart to notice a host that has just come up.
 constexpr Duration patience_with_a_silent_host = 4s;
 constexpr std::chrono::seconds probe_interval = 2s;
+/// One damaged byte of a handshake looks like another secret.
+constexpr int denials_for_proof = 3;
 /// After the timeout, how long the rendezvous has to say who is missing.
 constexpr Duration patience_for_the_names = 2s;
 
@@ -57,13 +59,16 @@ void RendezvousClient::step(Time now) {
   while (channel_) {
     auto message = channel_->receive_as<FromServer>();
     if (!message) break;
-    if (!is_settled_ && !handle(std::move(*message))) channel_.reset();
+    if (is_settled_ || handle(std::move(*message))) continue;
+    channel_.reset();
+    has_lost_the_seat_ = has_a_seat();
   }
   if (is_settled_) return;
   was_reached_ |= has_reached_server();
-  if (!placement_) {
-    keep_calling(now);
-  } else if ((!channel_ || channel_->is_closed()) && is_awaited_) {
+  has_a_seat() ? keep_the_seat(now) : keep_calling(now);
+  if (has_lost_the_seat_ && !placement_) {
+    blame_node_zero("rank 0 or its agent has gone before the job formed");
+  } else if (has_lost_the_seat_ && is_awaited_) {
     blame_node_zero(
         concat(config_.is_invited ? "the agent of rank 0" : "the launcher of node rank 0",
                " has gone before the job formed"));
@@ -74,7 +79,7 @@ void RendezvousClient::step(Time now) {
 Time RendezvousClient::deadline() const {
   if (is_settled_) return never;
   const bool is_calling = !channel_ || channel_->state() == Channel::State::connecting;
-  return !placement_ && is_calling ? std::min(next_call_, timeout_) : timeout_;
+  return is_calling && !has_lost_the_seat_ ? std::min(next_call_, timeout_) : timeout_;
 }
 
 void RendezvousClient::enrol(Enrolments enrolments, Time now) {
@@ -85,13 +90,18 @@ void RendezvousClient::enrol(Enrolments enrolments, Time now) {
   send(std::move(enrolments));
 }
 
-void RendezvousClient::arrive(const Arrival& arrival) {
-  arrivals_.push_back(arrival);
-  send(arrival);
+void RendezvousClient::send(const ToServer& message) {
+  said_.push_back(wire::encode(message));
+  if (channel_ && !search_.is_probing()) channel_->send(said_.back());
 }
 
-void RendezvousClient::send(const ToServer& message) {
-  if (channel_ && !search_.is_probing()) channel_->send(wire::encode(message));
+void RendezvousClient::announce() {
+  if (search_.is_probing()) return;
+  Announcement node = config_.node;
+  node.caller = caller_;
+  node.has_a_seat = placement_.has_value();
+  channel_->send(wire::encode(ToServer{std::move(node)}));
+  for (const wire::Bytes& message : said_) channel_->send(message);
 }
 
 void RendezvousClient::dial(Time now) {
@@ -111,8 +121,7 @@ void RendezvousClient::dial(Time now) {
   if (!channel_) return move_on("nobody listens", now);
   // The answer may be long in coming, and if the far end's one reset is lost only a probe tells.
   channel_->socket().keep_alive(probe_interval);
-  send(config_.node);
-  for (const Arrival& arrival : arrivals_) send(arrival);
+  announce();
   next_call_ = now + patience_with_a_silent_host;
 }
 
@@ -126,8 +135,6 @@ void RendezvousClient::keep_calling(Time now) {
     move_on("no answer", now);
   if (!channel_ && !is_settled_ && now >= next_call_) dial(now);
   if (!channel_ || !channel_->is_closed()) return;
-  if (config_.is_invited && was_reached_)
-    return blame_node_zero("rank 0 or its agent has gone before the job formed");
   if (channel_->disagreement() != Disagreement::none) {
     return fail(
         {.message = concat(config_.node.host, " can't join: the host at ",
@@ -141,12 +148,50 @@ void RendezvousClient::keep_calling(Time now) {
   move_on(channel_->state() == Channel::State::refused ? "nobody listens" : "no answer", now);
 }
 
-void RendezvousClient::move_on(std::string obstacle, Time now) {
+void RendezvousClient::keep_the_seat(Time now) {
+  if (is_open()) seat_kept_until_ = never;
+  if (has_lost_the_seat_ || is_open()) return;
+  // A paused rendezvous leaves a call greeting.
+  const Channel::State state = channel_ ? channel_->state() : Channel::State::broken;
+  if (state == Channel::State::greeting) return;
+  if (seat_kept_until_ == never) {
+    seat_kept_until_ = now + time_to_call_again;
+    next_call_ = now;
+  }
+  has_lost_the_seat_ = state == Channel::State::refused || now >= seat_kept_until_ ||
+                       (placement_ && placement_->is_late);
+  if (state == Channel::State::connecting && !has_lost_the_seat_) {
+    next_call_ = seat_kept_until_;
+    return;
+  }
+  if (channel_) next_call_ = now + first_call_interval;
+  drop_the_call();
+  if (has_lost_the_seat_ || now < next_call_) return;
+  next_call_ = now + last_call_interval;
+  try {
+    channel_ = call_server(poller_, server_address_, Secret{config_.secret});
+  } catch (const Error&) {
+    return;
+  }
+  if (!channel_) return;
+  announce();
+  // It may have been refused at once.
+  keep_the_seat(now);
+}
+
+void RendezvousClient::drop_the_call() {
+  // An orderly close would pass for an exit.
+  if (channel_ && !channel_->socket().is_local()) channel_->socket().reset_on_close();
   channel_.reset();
+}
+
+void RendezvousClient::move_on(std::string obstacle, Time now) {
+  drop_the_call();
   search_.note_failure(std::move(obstacle));
   next_call_ = now;
   if (!search_.is_round_over()) return;
-  if (std::exchange(was_denied_, false) && !config_.is_invited) {
+  denied_rounds_ = std::exchange(was_denied_, false) ? denied_rounds_ + 1 : 0;
+  if (denied_rounds_ >= denials_for_proof && !config_.is_invited) {
     return fail({concat(
         "the rendezvous ", config_.address.to_string(),
         " has a different secret, is of another version, or is not Relay (", search_.describe(),
@@ -174,7 +219,7 @@ bool RendezvousClient::handle(FromServer message) {
     return true;
   }
   if (std::holds_alternative<OtherJob>(message)) {
-    note_other_job();
+    if (!placement_) note_other_job();
     return !placement_;
   }
   auto* const descriptor = std::get_if<JobDescriptor>(&message);
@@ -208,10 +253,11 @@ bool RendezvousClient::accept_descriptor(JobDescriptor descriptor) {
 }
 
 bool RendezvousClient::accept_placement(const Placement& placement) {
-  if (placement_ || !fits(placement, config_.node)) return false;
+  if (placement_) return wire::encode(placement) == wire::encode(*placement_);
+  if (!fits(placement, config_.node)) return false;
   if (placement.is_late && config_.adopt_settings) config_.adopt_settings(placement.settings);
   placement_ = placement;
-  // From here on the call is not made again, so a long cut must not end it.
+  // From here on a new call must come soon, so a long cut must not end this one.
   channel_->socket().stop_keeping_alive();
   timeout_ = never;
   has_given_up_ = false;

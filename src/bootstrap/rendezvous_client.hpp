@@ -62,7 +62,7 @@ class RendezvousClient {
 
   /// These processes now wait for the job. The first call starts the second round's clock.
   void enrol(Enrolments enrolments, Time now);
-  void arrive(const Arrival& arrival);
+  void arrive(const Arrival& arrival) { send(arrival); }
   void send(const ToServer& message);
   void fail(StartFailure failure);
 
@@ -72,6 +72,11 @@ class RendezvousClient {
   /// Gives up the call, and makes the next at once unless the round is over.
   void move_on(std::string obstacle, Time now);
   void keep_calling(Time now);
+  void announce();
+  void drop_the_call();
+  /// From then on it can't begin again, but only call again for its seat.
+  bool has_a_seat() const { return placement_ || (config_.is_invited && was_reached_); }
+  void keep_the_seat(Time now);
   /// Returns whether the message made sense.
   bool handle(FromServer message);
   bool accept_placement(const Placement& placement);
@@ -90,6 +95,11 @@ class RendezvousClient {
   AddressSearch search_;
   /// By some address of this round.
   bool was_denied_ = false;
+  /// In a row.
+  int denied_rounds_ = 0;
+  /// While it calls again for its seat.
+  Time seat_kept_until_ = never;
+  bool has_lost_the_seat_ = false;
   /// Says that another job was found there, if one was.
   std::string other_job_;
   std::vector<os::NeighbourTable> neighbours_at_first_ = os::read_neighbour_tables();
@@ -104,7 +114,8 @@ class RendezvousClient {
   std::optional<Placement> placement_;
   std::optional<Directory> directory_;
   /// They are said again on each call.
-  std::vector<Arrival> arrivals_;
+  std::vector<wire::Bytes> said_;
+  std::uint64_t caller_ = random_number() | 1;
   std::string own_ip_;
   std::optional<Outcome> outcome_;
   std::optional<StartFailure> failure_;

@@ -58,6 +58,7 @@ void RendezvousServer::step(Time now) {
   if (takes_calls_) {
     for (Caller& caller : reception_.step(now)) greet(std::move(caller), now);
   }
+  review_closed_seats(now);
   sweep(claims_, [&](Claim& claim) { return settle(claim, now); });
   next_review_ = claims_.empty() ? never : now + review_interval;
 
@@ -77,7 +78,7 @@ void RendezvousServer::step(Time now) {
 
 Time RendezvousServer::deadline() const {
   const Time of_formation = is_awaiting_witnesses_ ? witnesses_due_ : formation_.deadline();
-  return std::min({takes_calls_ ? reception_.deadline() : never, next_review_,
+  return std::min({takes_calls_ ? reception_.deadline() : never, next_review_, next_vacancy_,
                    has_formed_ && formation_.has_told_all() ? never : of_formation});
 }
 
@@ -108,7 +109,10 @@ void RendezvousServer::greet(Caller caller, Time now) {
   if (node == nullptr || !is_well_formed(*node)) return;
   // Under another launcher, only those that have come show how many there are.
   keep_probing(*caller.channel, static_cast<int>(seats_.size()));
-  if (!takes_arrivals_) {
+  if (give_seat_back(*node, caller.channel)) return;
+  if (node->has_a_seat) {
+    caller.channel->send(wire::encode(FromServer{OtherJob{}}));
+  } else if (!takes_arrivals_) {
     Claim claim{std::move(caller.channel), *node, now};
     if (is_for_this_job(claim)) claims_.push_back(std::move(claim));
   } else if (phase() == Phase::announcing) {
@@ -117,6 +121,26 @@ void RendezvousServer::greet(Caller caller, Time now) {
     const std::string why = concat(node->host, ' ', to_string(Trouble::absent));
     caller.channel->send(wire::encode(FromServer{StartFailure{why, {}, true}}));
   }
+}
+
+bool RendezvousServer::give_seat_back(const Announcement& node, std::unique_ptr<Channel>& channel) {
+  if (node.job || node.caller == 0 || phase() == Phase::abandoned) return false;
+  const auto seat = std::ranges::find_if(seats_, [&](const Seat& held) {
+    return held.node.caller == node.caller && !held.ranks.empty() && !held.trouble;
+  });
+  if (seat == seats_.end() || roster_.generation > 0) return false;
+  seat->channel = std::move(channel);
+  seat->repeated = seat->messages_heard;
+  seat->kept_until = never;
+  seat->is_owed_a_message = false;
+  const auto repeat = [&](const FromServer& message) {
+    seat->channel->send(wire::encode(message));
+  };
+  if (phase() != Phase::announcing) repeat(seat->placement);
+  if (formation_.directory()) repeat(*formation_.directory());
+  if (has_formed_) repeat(JobDescriptor{*layout_, PackedRoster{roster_}});
+  serve(*seat);
+  return true;
 }
 
 bool RendezvousServer::is_for_this_job(const Claim& claim) {
@@ -212,6 +236,7 @@ void RendezvousServer::seat_newcomer(Claim claim) {
   seat.node = std::move(claim.node);
   seat.channel = std::move(claim.channel);
   seat.is_owed_a_message = false;
+  seat.messages_heard = seat.repeated = 0;
   if (is_late) {
     seat.trouble.reset();
     seat.placement = std::get<Placement>(place_joiner(*layout_, seat.node));
@@ -244,9 +269,30 @@ void RendezvousServer::take_witness(Claim claim) {
 void RendezvousServer::serve(Seat& seat) {
   if (!seat.channel) return;
   while (auto message = seat.channel->receive_as<ToServer>()) {
+    if (seat.repeated > 0) {
+      --seat.repeated;
+      continue;
+    }
+    ++seat.messages_heard;
     if (!handle(seat, std::move(*message))) return vacate(seat);
   }
-  if (seat.channel->is_closed()) vacate(seat);
+  const bool is_kept = seat.channel->state() == Channel::State::broken && !seat.ranks.empty() &&
+                       !seat.trouble && !has_formed_ && phase() != Phase::abandoned;
+  if (seat.channel->is_closed() && !is_kept) vacate(seat);
+}
+
+void RendezvousServer::review_closed_seats(Time now) {
+  next_vacancy_ = never;
+  for (Seat& seat : seats_) {
+    if (!seat.channel || !seat.channel->is_closed()) continue;
+    if (seat.kept_until == never) {
+      seat.kept_until = now + time_to_call_again;
+      // If it was this end that found damage, the other has yet to hear of it.
+      seat.channel->hang_up();
+    }
+    if (now >= seat.kept_until) vacate(seat);
+    next_vacancy_ = std::min(next_vacancy_, seat.kept_until);
+  }
 }
 
 bool RendezvousServer::handle(Seat& seat, ToServer message) {
@@ -286,6 +332,8 @@ bool RendezvousServer::note_descriptor(const Seat& seat, JobDescriptor descripto
 
 void RendezvousServer::vacate(Seat& seat) {
   seat.channel.reset();
+  seat.kept_until = never;
+  seat.repeated = 0;
   if (!has_formed_) formation_.note_gone(seat);
 }
 

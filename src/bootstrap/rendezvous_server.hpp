@@ -68,6 +68,8 @@ class RendezvousServer {
   };
 
   void greet(Caller caller, Time now);
+  /// For an agent whose channel has broken. Returns false if it has no seat.
+  bool give_seat_back(const Announcement& node, std::unique_ptr<Channel>& channel);
   /// Turns it away if not. Under another launcher there is no need: each job has a new secret.
   bool is_for_this_job(const Claim& claim);
   /// Returns false while it is not known whether the seat's holder is alive.
@@ -82,6 +84,8 @@ class RendezvousServer {
   bool handle(Seat& seat, ToServer message);
   bool note_descriptor(const Seat& seat, JobDescriptor descriptor);
   void vacate(Seat& seat);
+  /// Vacates the seats whose channels have closed, unless their agents may yet call again.
+  void review_closed_seats(Time now);
 
   Phase phase() const { return has_formed_ ? Phase::formed : formation_.phase(); }
   /// Whether it is too early to say that no job of this name is running.
@@ -109,6 +113,7 @@ class RendezvousServer {
   std::list<Claim> claims_;
   std::vector<Caller> joiners_;
   Time next_review_ = never;
+  Time next_vacancy_ = never;
   /// Empty until the job has formed, or a survivor has told of it.
   std::optional<RankLayout> layout_;
   Roster roster_;

@@ -1,5 +1,7 @@
 #include "channel/channel.hpp"
 
+#include <sys/socket.h>
+
 #include <utility>
 
 #include "os/tls_session.hpp"
@@ -150,6 +152,10 @@ void Channel::put_off() {
   queue_handshake_output();
   flush();
   state_ = State::broken;
+}
+
+void Channel::hang_up() {
+  ::shutdown(socket_.descriptor().number(), SHUT_RDWR);
 }
 
 void Channel::move_to(os::Poller& poller) {

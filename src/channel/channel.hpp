@@ -65,6 +65,8 @@ class Channel {
   bool is_abandoned() const { return is_abandoned_; }
   /// Breaks an accepted TCP channel whose handshake is unfinished, and tells the caller if it can.
   void put_off();
+  /// For one that is closed but is kept: tells the peer at once.
+  void hang_up();
   /// Once it is open.
   Callee callee() const { return handshake_.callee(); }
 

@@ -3,7 +3,7 @@ add_executable(encryption-subject subject.cpp)
 target_link_libraries(encryption-subject PRIVATE relay_program)
 
 add_python_test(encryption.files files_test.py TIMEOUT 300 PROCESSORS 1 LABELS cluster)
-foreach(case Secrecy Tampering Disagreement)
+foreach(case Secrecy Tampering Start Disagreement)
   add_python_test(encryption.network.${case} network_test.py ARGS ${case} TIMEOUT 300 PROCESSORS 1
                   LABELS cluster IMPORTS ${PROJECT_SOURCE_DIR}/tests/cluster)
 endforeach()

@@ -1,5 +1,6 @@
 """With a key, nothing between hosts can be read or altered. Each host is a network namespace."""
 
+import itertools
 import os
 import re
 import sys
@@ -116,6 +117,34 @@ class Tampering(TappedHosts):
         self.tap.choose_victim = choose_victim
         self.assertIn("whose bytes were damaged or altered", self.finish_job())
         self.assertEqual(victims, [])
+
+
+class Start(TappedHosts):
+    def test_an_altered_byte_in_any_packet_only_delays_it(self):
+        self.boot_with_a_tap(2)
+        key = new_key(self)
+        self.gate.touch()
+        for number in range(1, 48):
+            with self.subTest(packet=number):
+                count = itertools.count(1)
+                self.tap.choose_victim = lambda data, count=count, number=number: (
+                    len(data) - 1 if next(count) == number else None)
+                self.variables |= programs.new_job()
+                self.launchers = [self.launch(host, key) for host in range(2)]
+                self.finish_job()
+
+    def test_so_does_a_reset_at_either_end(self):
+        self.boot_with_a_tap(2)
+        self.gate.touch()
+        waits = f'echo placed; while [ ! -e {self.gate}.$RELAY_JOB_NAME ]; do sleep 0.01; done; "$@"'
+        for host, port in [(0, "sport"), (1, "dport")]:
+            self.variables |= programs.new_job()
+            self.launchers = [self.launch(each, None, "sh", "-c", waits, "-") for each in range(2)]
+            for launcher in self.launchers:
+                self.assertIn("placed\n", launcher.stdout)
+            programs.run([*self.entering(host), "ss", "-K", "state", "established", port, "7000"])
+            self.gate.with_suffix("." + self.variables["RELAY_JOB_NAME"]).touch()
+            self.finish_job()
 
 
 class Disagreement(TappedHosts):
