@@ -34,7 +34,11 @@ std::span<std::span<std::byte>> skip(std::span<std::span<std::byte>> parts, std:
 
 Transport::Transport(std::unique_ptr<Stream> stream, const FrameSequences& sequences,
                      BlockPool& inbox, std::size_t block_bytes)
-    : stream_(std::move(stream)), inbox_(inbox), block_bytes_(block_bytes), sequences_(sequences) {
+    : stream_(std::move(stream)),
+      stand_in_(std::make_unique<NoStream>()),
+      inbox_(inbox),
+      block_bytes_(block_bytes),
+      sequences_(sequences) {
   expect_header();
 }
 
@@ -46,10 +50,11 @@ std::unique_ptr<Stream> Transport::take_stream() {
   breakage_ = breakage() != LinkFault::none ? breakage() : LinkFault::closed;
   stage_ = Stage::hung_up;
   abandon_frames();
-  return std::exchange(stream_, std::make_unique<NoStream>());
+  return stand_in_ ? std::exchange(stream_, std::move(stand_in_)) : nullptr;
 }
 
 void Transport::switch_to(std::unique_ptr<Stream> stream, const FrameSequences& sequences) {
+  if (!stand_in_) stand_in_ = std::move(stream_);
   stream_ = std::move(stream);
   stage_ = Stage::greeting;
   has_peer_resumed_ = false;

@@ -114,6 +114,8 @@ class Transport {
   void abandon_frames();
 
   std::unique_ptr<Stream> stream_;
+  /// Null while it is the stream. It is made ahead, since a destructor may take the real one.
+  std::unique_ptr<Stream> stand_in_;
   Stage stage_ = Stage::open;
   bool has_peer_resumed_ = true;
   LinkFault breakage_ = LinkFault::none;

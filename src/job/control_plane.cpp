@@ -43,7 +43,9 @@ void ControlPlane::step(Time now) {
       try {
         link_broker_->step(now);
       } catch (const os::Exhausted& error) {
-        // The channel that threw is now broken, so the next step gets further.
+        // The channel that threw is now broken, so the next step gets further. Nobody will send its
+        // descriptors again, so it is too late to make room.
+        switchboard_.kept.close_all();
         switchboard_.note_shortage(error);
         switchboard_.wake_by(now);
       }
