@@ -294,6 +294,7 @@ Stance Station::take_stance(bool looks_at_network) {
   stance.conveyor = id_;
   stance.epochs_done = engine_->epochs_done();
   stance.is_containers = is_containers();
+  stance.is_unfinished = is_unfinished_;
   // A call that waits for several conveyors goes on advancing those whose epochs have ended.
   stance.is_awaited = stance.is_awaited && is_unfinished_;
   stance.has_voted = engine_->awaits_outcome();

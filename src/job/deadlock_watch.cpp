@@ -91,8 +91,9 @@ void DeadlockWatch::conclude(Time now) {
   // If all wait and it is no deadlock, they may wait for the network, which has enough to do.
   if (now >= eager_until_) next_start_ = now + shortest_deadlock;
   if (until_ < since_ + shortest_deadlock) return;
-  if (std::optional<Cause> cause = find_deadlock(waits_, generation_.shape.node_count() > 1))
-    generation_.ledger.raise_alarm(std::move(*cause));
+  std::optional<Cause> cause = find_deadlock(waits_, generation_.shape.node_count() > 1);
+  if (!cause) cause = find_finish_in_an_epoch(waits_);
+  if (cause) generation_.ledger.raise_alarm(std::move(*cause));
 }
 
 bool DeadlockWatch::start(Time now) {

@@ -109,6 +109,26 @@ std::optional<std::string> describe_waits(std::span<const Wait> waits) {
   return std::nullopt;
 }
 
+std::optional<Cause> find_finish_in_an_epoch(std::span<const Wait> waits) {
+  for (Rank rank = 0; rank < std::ssize(waits); ++rank) {
+    const std::optional<Need> need = need_of(waits[rank], waits);
+    if (!need || !need->stance || need->stance->is_containers || !need->stance->is_closed) continue;
+    const std::vector<Stance>& theirs = waits[need->rank].stances;
+    const auto is_that_epoch = [&](const Stance& stance) {
+      return stance.conveyor == need->stance->conveyor && stance.is_unfinished;
+    };
+    const auto is_finishing = [](const Stance& stance) {
+      return stance.is_containers && stance.is_awaited && stance.is_closed;
+    };
+    if (std::ranges::none_of(theirs, is_that_epoch) || std::ranges::none_of(theirs, is_finishing))
+      continue;
+    return Cause{Reason::misuse, concat("the processes wait for each other: ",
+                                        describe(rank, waits[rank], *need), ", inside which rank ",
+                                        need->rank, " has called finish(). End the epoch first")};
+  }
+  return std::nullopt;
+}
+
 std::optional<Cause> find_deadlock(std::span<const Wait> waits, bool has_network) {
   if (!std::ranges::all_of(waits, &Wait::is_blocked)) return std::nullopt;
   if (has_network && may_network_wake_any(waits)) return std::nullopt;

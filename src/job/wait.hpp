@@ -19,6 +19,8 @@ struct Stance {
   ConveyorId conveyor = 0;
   Epoch epochs_done = 0;
   bool is_containers = false;
+  /// It has begun an epoch, and has not been told that it is done.
+  bool is_unfinished = false;
   bool is_advanced = false;
   /// It advances it, and has closed it or can't push.
   bool is_awaited = false;
@@ -36,9 +38,10 @@ struct Stance {
 
   bool operator==(const Stance&) const = default;
   static auto fields(auto& self) {
-    return std::tie(self.conveyor, self.epochs_done, self.is_containers, self.is_advanced,
-                    self.is_awaited, self.is_closed, self.is_tended, self.is_at_allowance,
-                    self.has_voted, self.pushed, self.pulled, self.network_balance);
+    return std::tie(self.conveyor, self.epochs_done, self.is_containers, self.is_unfinished,
+                    self.is_advanced, self.is_awaited, self.is_closed, self.is_tended,
+                    self.is_at_allowance, self.has_voted, self.pushed, self.pulled,
+                    self.network_balance);
   }
 };
 
@@ -72,6 +75,9 @@ enum class Relief : std::uint8_t { none, a_step, doubling };
 /// and needs another to do what that one is not doing. A loop of the program's own may end at any
 /// time. With a network between them, counts must show that nothing on it could wake anybody.
 std::optional<Cause> find_deadlock(std::span<const Wait> waits, bool has_network);
+/// Says so if a process is in finish() inside an epoch of the program's, whose end another awaits.
+/// That one may yet leave a loop of its own, but no right program comes to this.
+std::optional<Cause> find_finish_in_an_epoch(std::span<const Wait> waits);
 /// For the log, where that is not certain: who waits for whom, and in what. Nothing if nobody does.
 std::optional<std::string> describe_waits(std::span<const Wait> waits);
 

@@ -508,7 +508,7 @@ function(add_standstill scenario nodes)
                        PROCESSORS 1)
 endfunction()
 foreach(scenario AnExtraConveyorBeforeAFinish ABarrierBeforeAFinishOfOneThatHasHelpers
-    NotWhileOneSpinsUntilAClockRunsOut
+    AFinishInsideAnEpochThatLoopsAwait NotWhileOneSpinsUntilAClockRunsOut
     NotWhileOneComputesBetweenItsAdvances NotWhileAnotherThreadComputes NotWhileOneIsAway)
   add_standstill(${scenario} 2)
 endforeach()

@@ -67,6 +67,15 @@ TEST_F(Standstill, AnExtraConveyorBeforeAFinish) {
   expect_misuse("waits for rank 0 to finish a phase");
 }
 
+TEST_F(Standstill, AFinishInsideAnEpochThatLoopsAwait) {
+  const relay::Array<Word> counts{updates, ranks};
+  plain.begin();
+  while (self != 2 && plain.advance(true) == relay::Status::working)
+    std::this_thread::sleep_for(5ms);
+  EXPECT_EQ(updates.finish(), relay::Status::failed);
+  expect_misuse("inside which rank 2 has called finish()");
+}
+
 TEST_F(Standstill, ABarrierBeforeAFinishOfOneThatHasHelpers) {
   relay::Collectives all{job};
   relay::HashMap<Word, Word> counts{updates};
@@ -106,9 +115,10 @@ bool is_released() {
 
 TEST_F(Standstill, LoggedFinishBesideALoop) {
   const relay::Array<Word> counts{updates, ranks};
-  plain.begin();
+  if (self == 0) plain.begin();
   while (self == 0 && !is_released()) ASSERT_TRUE(still_working(plain, true));
   finish();
+  if (self != 0) plain.begin();
   close_epoch();
 }
 
@@ -162,10 +172,11 @@ TEST_F(Standstill, AlsoWithItemsThatNobodyReads) {
 
 TEST_F(Standstill, NotWhileOneSpinsUntilAClockRunsOut) {
   const relay::Array<Word> counts{updates, ranks};
-  plain.begin();
+  if (self == 1) plain.begin();
   for (const Timer timer{long_time}; self == 1 && !timer.has_run_out();)
     ASSERT_TRUE(still_working(plain, true));
   finish();
+  if (self != 1) plain.begin();
   close_epoch();
   EXPECT_FALSE(job.failure());
 }
