@@ -110,6 +110,7 @@ void Agent::step(Time now) {
     for (const AgentCore::Notice& notice : notices) deliver(notice);
     if (is_vacated()) core_->leave(now);
     // `relay drain` takes that to mean that the host may be switched off.
+    if (const Roster* const roster = core_->roster()) network_->note_hosts(roster->agents.size());
     if (has_notice() && core_->has_left()) network_->close_plain_port();
     if (calls_) call_the_others(now);
     serve_detours();
@@ -509,6 +510,7 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
   Timeouts timeouts{enrolment.timeout_ms * 1ms};
   // A newcomer takes the job's.
   if (!guest.is_applicant) timeouts.pause_limit = pause_limit_from(enrolment.pause_limit_ms);
+  network_->note_timeout(timeouts.timeout);
   core_->enrol(member, guest.is_applicant, timeouts, *guest.ledger);
   command_ = enrolment.command;
   if (!enrolments_) enrolments_ = {.members = {}, .command = enrolment.command};

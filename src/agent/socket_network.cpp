@@ -1,6 +1,7 @@
 #include "agent/socket_network.hpp"
 
 #include "os/log.hpp"
+#include "roster/crowd.hpp"
 
 namespace relay {
 namespace {
@@ -14,20 +15,20 @@ class SocketConnection final : public Connection {
  public:
   enum class End { dialler, acceptor };
 
-  SocketConnection(std::unique_ptr<Channel> channel, End end, bool is_signed, const bool& is_dying)
-      : channel_(std::move(channel)), end_(end), is_signed_(is_signed), is_dying_(is_dying) {
-    // A short timeout leaves no time for TCP to back off.
-    channel_->socket().retry_steadily();
+  SocketConnection(std::unique_ptr<Channel> channel, End end, bool is_signed,
+                   const SocketNetwork::Conditions& conditions)
+      : channel_(std::move(channel)), end_(end), is_signed_(is_signed), conditions_(conditions) {
+    choose_retries();
     // If this agent is paused, it can't call again.
     if (end == End::dialler) channel_->socket().retry_for(Duration::max());
   }
 
   ~SocketConnection() override {
     channel_->leave_poller();
-    if (!is_dying_) channel_->socket().reset_on_close();
+    if (!conditions_.is_dying) channel_->socket().reset_on_close();
     // A host that was evicted behind a cut is not waited for. The kernel carries the ruling and the
     // farewell on, and must not back off beyond the moment at which that host gives up.
-    if (is_dying_ && channel_->state() == Channel::State::open && !is_signed_) {
+    if (conditions_.is_dying && channel_->state() == Channel::State::open && !is_signed_) {
       channel_->socket().limit_back_off(2s);
       channel_->socket().retry_for(10min);
     }
@@ -63,6 +64,7 @@ class SocketConnection final : public Connection {
     return true;
   }
   void send(std::span<const std::byte> message) override {
+    choose_retries();
     channel_->send(message);
     sent_bytes_ += channel_->wire_bytes_for(message.size());
     message_ends_.push_back(sent_bytes_);
@@ -113,6 +115,15 @@ class SocketConnection final : public Connection {
   }
 
  private:
+  /// A short timeout leaves no time for TCP to back off. Otherwise it must among many hosts, whose
+  /// retries would fill the link of one that is slow.
+  void choose_retries() {
+    const bool is_among_few = conditions_.hosts > 0 && !may_fill_a_link(conditions_.hosts - 1);
+    if (retries_steadily_ || !(is_among_few || conditions_.timeout < 20s)) return;
+    channel_->socket().retry_steadily();
+    retries_steadily_ = true;
+  }
+
   /// While its packets can't leave this host, the kernel gives up long before the timeout. That
   /// says nothing of the peer. But if that is paused, it can't take up another plain call, and one
   /// that only rings is believed only beside a connection that stands.
@@ -136,7 +147,8 @@ class SocketConnection final : public Connection {
   std::unique_ptr<Channel> channel_;
   End end_;
   bool is_signed_;
-  const bool& is_dying_;
+  const SocketNetwork::Conditions& conditions_;
+  bool retries_steadily_ = false;
   bool is_reading_ = false;
   std::chrono::seconds probe_interval_{};
   Time padded_at_ = never;
@@ -195,7 +207,7 @@ std::unique_ptr<Connection> SocketNetwork::call(const AgentAddress& agent, bool 
     if (is_signed && channel->socket().own_address().to_string() == address->to_string())
       return nullptr;
     return std::make_unique<SocketConnection>(std::move(channel), SocketConnection::End::dialler,
-                                              is_signed, is_dying_);
+                                              is_signed, conditions_);
   } catch (const Error& error) {
     if (!std::exchange(has_warned_, true)) os::log(os::LogLevel::warn, error.what());
     return nullptr;
@@ -217,7 +229,7 @@ std::vector<Network::Call> SocketNetwork::accept(Time now) {
       }
       calls.push_back(
           {std::make_unique<SocketConnection>(
-               std::move(caller.channel), SocketConnection::End::acceptor, is_signed, is_dying_),
+               std::move(caller.channel), SocketConnection::End::acceptor, is_signed, conditions_),
            std::move(caller.introduction)});
     }
   }

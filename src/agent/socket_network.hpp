@@ -8,6 +8,14 @@ namespace relay {
 
 class SocketNetwork final : public Network {
  public:
+  /// What its connections go by.
+  struct Conditions {
+    bool is_dying = false;
+    /// Zero until there is a roster.
+    std::size_t hosts = 0;
+    Duration timeout = Duration::max();
+  };
+
   /// An agent that is the only one needs no listener.
   SocketNetwork(os::Poller& poller, const Secret& secret, AgentId self,
                 std::optional<os::Socket> listener);
@@ -32,7 +40,11 @@ class SocketNetwork final : public Network {
 
   /// From now on connections close in good order, so that the others know at once that this agent
   /// has gone without a farewell.
-  void die() { is_dying_ = true; }
+  void die() { conditions_.is_dying = true; }
+  void note_hosts(std::size_t hosts) { conditions_.hosts = hosts; }
+  void note_timeout(Duration timeout) {
+    conditions_.timeout = std::min(conditions_.timeout, timeout);
+  }
 
  private:
   std::unique_ptr<Connection> call(const AgentAddress& agent, bool is_signed);
@@ -46,7 +58,7 @@ class SocketNetwork final : public Network {
   std::optional<Reception> signed_reception_;
   std::vector<Caller> joiners_;
   std::vector<Caller> detour_calls_;
-  bool is_dying_ = false;
+  Conditions conditions_;
   bool has_warned_ = false;
 };
 

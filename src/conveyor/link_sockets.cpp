@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "link/tcp_stream.hpp"
+#include "roster/crowd.hpp"
 
 namespace relay {
 namespace {
@@ -50,14 +51,16 @@ Keepalive keepalive_of(const LinkSockets& sockets) {
   // The two ends must not probe in step: Linux drops a probe that an acknowledgement has overtaken.
   const std::chrono::seconds offset{sockets.is_higher ? 1 : 0};
   // Unanswered probes count towards tcp_retries2 once data can't leave, so a cut must hold few.
-  return {.idle = 2s + offset, .retry = in_seconds(sockets.timeout / 4) + offset};
+  return {.idle = 2s + offset,
+          .retry = in_seconds(sockets.timeout / 4) + offset,
+          .may_stretch = !sockets.is_in_tree};
 }
 
 }  // namespace
 
 void LinkSockets::prepare(os::Socket& socket) const {
   // Nothing may follow the end of a burst to show that a packet was lost.
-  socket.retry_steadily();
+  if (!may_fill_a_link(other_hosts)) socket.retry_steadily();
   // While both programs compute, only the kernel mends a link after a cut. Should this make it give
   // up on a peer that has no room, the link gets another connection.
   constexpr Duration longest_back_off = 5s;
@@ -83,7 +86,8 @@ std::unique_ptr<Stream> LinkSockets::make_stream(os::Socket socket) const {
   // packets that it had invited.
   constexpr std::size_t overhead_of_small_packets = 4;
   socket.widen_receive_buffer(credit_bytes * overhead_of_small_packets);
-  return std::make_unique<TcpStream>(std::move(socket), poller, splicer, keepalive_of(*this));
+  return std::make_unique<TcpStream>(std::move(socket), poller, splicer, keepalive_of(*this),
+                                     group);
 }
 
 std::unique_ptr<StreamSource> LinkSockets::make_source(std::unique_ptr<Redialer> redialer) const {

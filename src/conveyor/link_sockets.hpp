@@ -5,6 +5,7 @@
 
 #include "link/redialer.hpp"
 #include "link/stream_source.hpp"
+#include "link/tcp_stream.hpp"
 #include "os/poller.hpp"
 #include "os/splicer.hpp"
 
@@ -19,10 +20,13 @@ struct LinkSockets {
 
   os::Poller& poller;
   std::shared_ptr<os::Splicer> splicer;
+  std::shared_ptr<StreamGroup> group;
   /// The job's.
   Duration timeout{};
   /// Of the two ends, this is the higher rank.
   bool is_higher = false;
+  std::size_t other_hosts = 0;
+  bool is_in_tree = false;
   /// It leads to a child in the tree.
   bool carries_done = false;
   bool moves_in_batches = false;

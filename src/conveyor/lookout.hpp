@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "job/generation.hpp"
+#include "link/tcp_stream.hpp"
 #include "relay/base/detail/conveyor_client.hpp"
 
 namespace relay {
@@ -25,7 +26,11 @@ class Lookout {
     has_voted,     ///< Others may know that the epoch is done, and have gone on to a phase.
   };
 
-  explicit Lookout(Generation& generation) : generation_(generation) {}
+  explicit Lookout(Generation& generation) : generation_(generation) {
+    streams_->processes_on_host = generation.roster.ranks_of(generation.own_entry().agent).count();
+  }
+
+  const std::shared_ptr<StreamGroup>& streams() const { return streams_; }
 
   /// A conveyor is about to connect.
   void note_made(ConveyorId conveyor) { conveyors_made_ = conveyor + 1; }
@@ -73,6 +78,7 @@ class Lookout {
   void review(Time now, bool is_making);
 
   Generation& generation_;
+  std::shared_ptr<StreamGroup> streams_ = std::make_shared<StreamGroup>();
   ConveyorId conveyors_made_ = 0;
   int containers_ = 0;
   Time wake_at_ = never;

@@ -228,8 +228,12 @@ void Dialer::make_room_for_direct(Time now) {
 /// Each has a new port, and so may be given a different route.
 Duration Dialer::time_to_connect(Time now) const {
   const auto longest = std::clamp<Duration>(switchboard_.timeouts.timeout / 10, 1s, 5s);
-  return request_.is_urgent ? std::clamp((now - began_) / 2, shortest_time_to_connect, longest)
-                            : longest;
+  // Until the host answers its agent the trouble is the path's, and may be a queue that calls fill.
+  const bool is_prompt = request_.address.is_local() ||
+                         (path().answers(began_, now) && path().usual_delay(now) < late_answer);
+  return request_.is_urgent && is_prompt
+             ? std::clamp((now - began_) / 2, shortest_time_to_connect, longest)
+             : longest;
 }
 
 void Dialer::dial_by_third(Time now) {
@@ -312,8 +316,10 @@ void Dialer::note_answer(AgentId third, Time asked_at, Time now) {
   if (request_.address.is_local()) return;
   path().note_answer(third, asked_at, now);
   if (std::exchange(awaits_a_third_, false)) next_detour_ = now;
-  // No attempt has met the network as it is now.
-  if (now >= asked_at + late_answer || (!dialled_at_ && now >= next_direct_)) {
+  if (dialled_at_) next_direct_ = std::min(next_direct_, *dialled_at_ + time_to_connect(now));
+  // No attempt has met the network as it is now. On a slow path, though, every answer is late.
+  if (now >= asked_at + late_answer + 2 * path().usual_delay(now) ||
+      (!dialled_at_ && now >= next_direct_)) {
     is_direct_free_ = true;
     next_direct_ = std::min(next_direct_, now);
   }

@@ -1,4 +1,5 @@
 #include "membership/detector/calling.hpp"
+#include "roster/crowd.hpp"
 
 #include <utility>
 
@@ -29,9 +30,22 @@ bool Calling::was_seen() const {
 /// such a sign as a cut heals, unless the connection was lost. The last tries are for that case.
 Duration Calling::time_between_calls() const {
   const Duration least = path.trips.allowance();
-  if (was_seen() || close_check.is_pending() || liveness.is_time_for_last_tries(path, now))
-    return least;
-  return std::clamp(context.late_peers * time_per_call, least, path.trips.patience());
+  if (close_check.is_pending() || liveness.is_time_for_last_tries(path, now)) return least;
+  const Duration among_late_peers = was_seen() ? 0s : context.late_peers * time_per_call;
+  return std::clamp(std::max(among_late_peers, back_off()), least, path.trips.patience());
+}
+
+bool Calling::is_back_from_a_cut() const {
+  return seen_at >= path.dialer.seen_before_call() + path.trips.patience();
+}
+
+/// Every other agent may be calling the same peer, whose link is only full. So calls that don't
+/// help grow further apart, and the more so the more agents there are.
+Duration Calling::back_off() const {
+  constexpr int most_doublings = 4;
+  if (is_back_from_a_cut() || !may_fill_a_link(context.peer_count)) return 0s;
+  return std::min(path.trips.allowance() * (1 << std::min(path.dialer.repeats(), most_doublings)),
+                  static_cast<int>(context.peer_count) * time_per_call);
 }
 
 void Calling::review_ringing_call() const {
@@ -93,6 +107,7 @@ bool Calling::is_call_due() const {
 
 void Calling::dial() const {
   Network& network = context.network;
+  path.dialer.count_call(!is_back_from_a_cut(), seen_at);
   path.dialer.dial(path.signing.is_on() ? network.dial_signed(address) : network.dial(address),
                    path.trips, now);
 }

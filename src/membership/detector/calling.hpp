@@ -35,6 +35,8 @@ struct Calling {
 
  private:
   bool was_seen() const;
+  bool is_back_from_a_cut() const;
+  Duration back_off() const;
   Duration time_between_calls() const;
   void review_ringing_call() const;
   bool is_welcome_overdue() const;

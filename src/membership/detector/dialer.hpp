@@ -22,6 +22,15 @@ class Dialer {
   /// When the last call was made that a later step has looked at, and so is sure to have left.
   Time tried_at() const { return tried_at_; }
 
+  /// Calls since the path last worked promptly, and when the peer had been seen before the latest.
+  int repeats() const { return repeats_; }
+  Time seen_before_call() const { return seen_before_call_; }
+  void count_call(bool is_repeat, Time seen_at) {
+    repeats_ = is_repeat ? repeats_ + 1 : 1;
+    seen_before_call_ = seen_at;
+  }
+  void note_prompt_delivery() { repeats_ = 0; }
+
   Time next_call() const { return next_call_; }
   void schedule(Time next_call) { next_call_ = next_call; }
   bool may_dial(Time now) const { return !call_.connection && now >= next_call_; }
@@ -45,6 +54,8 @@ class Dialer {
   Time next_call_{};
   Time refused_at_{};
   Time tried_at_{};
+  int repeats_ = 0;
+  Time seen_before_call_{};
 };
 
 }  // namespace relay::detector

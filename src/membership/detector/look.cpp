@@ -5,6 +5,7 @@
 
 #include "membership/detector/own_message.hpp"
 #include "membership/traffic_limits.hpp"
+#include "roster/crowd.hpp"
 
 namespace relay::detector {
 namespace {
@@ -85,6 +86,12 @@ Time fresh_answer_due(const PeerState& peer) {
   return rounded_up(latest - timeout / 4 / steps * step - look_interval, look_interval);
 }
 
+/// A ping's reply puts off the next probe, whose answer then takes a round trip too. Without time
+/// for both, each ping on a slow path would call for the next.
+Duration slack_of_a_slow_path(const PeerState& peer, Time now) {
+  return may_fill_a_link(peer.context->peer_count) ? peer.path.trips.time_to_deliver(now) : 0s;
+}
+
 bool ping_if_due(PeerState& peer, const wire::Bytes& ping, Time ping_at, Time now) {
   const Timing& timing = peer.path.timing();
   const Outbound& outbound = peer.path.outbound;
@@ -95,8 +102,9 @@ bool ping_if_due(PeerState& peer, const wire::Bytes& ping, Time ping_at, Time no
   if (!outbound.is_clear()) return false;
 
   // If only this agent's own connection has worked lately, the peer's may have died.
-  const bool is_one_way =
-      peer.status.answered_at >= peer.path.inbound.alive_at() + timing.keepalive + timing.grace();
+  const bool is_one_way = peer.status.answered_at >= peer.path.inbound.alive_at() +
+                                                         timing.keepalive + timing.grace() +
+                                                         slack_of_a_slow_path(peer, now);
   // Keepalive does not show that a slow network has recovered.
   const bool may_be_faster =
       peer.path.trips.time_to_mend() > 0s && now >= outbound.received_at() + timing.timeout / 2;
@@ -166,7 +174,8 @@ void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
   update_callable(peer, overdue_at, now);
   // Keepalive is tried only once, but TCP retries a ping. A short timeout can't wait for keepalive,
   // and still leave time for a lossy network's tries.
-  const Time ping_at = std::min(overdue_at, peer.status.answered_at + timing.timeout / 4);
+  const Time ping_at = std::min(overdue_at + slack_of_a_slow_path(peer, now),
+                                peer.status.answered_at + timing.timeout / 4);
   const bool awaits_probe = ping_if_due(peer, ping, ping_at, now);
 
   // A paused peer may have no room for more, and is not late while its kernel answers.

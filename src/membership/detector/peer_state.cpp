@@ -35,6 +35,7 @@ void PeerState::note_answers(Time now) {
 void PeerState::note_acknowledgement(Time waiting_since, Time now) {
   Outbound& outbound = path.outbound;
   const Time written_at = outbound.received_at();
+  if (now - waiting_since < 2 * fast_round_trip) path.dialer.note_prompt_delivery();
   if (now - waiting_since > 2 * (path.trips.latency() + fast_round_trip)) status.troubled_at = now;
   // There is no telling when in a pause the answer came. And a cut that held up both a call and a
   // write must not pass for a slow network.
