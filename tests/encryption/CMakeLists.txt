@@ -17,3 +17,4 @@ target_link_libraries(encryption-late-calls PRIVATE relay_program ${OPENSSL_CRYP
 add_python_test(encryption.late_calls late_calls_test.py TIMEOUT 300 PROCESSORS 1
                 LABELS cluster sanitize)
 add_python_test(encryption.settings settings_test.py TIMEOUT 300 PROCESSORS 1 LABELS cluster)
+add_python_test(encryption.planted planted_test.py TIMEOUT 300 PROCESSORS 1 LABELS cluster)

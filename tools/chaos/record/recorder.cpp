@@ -8,6 +8,8 @@
 #include <new>
 #include <nlohmann/json.hpp>
 #include <random>
+
+#include "os/output.hpp"
 #include "system_error.hpp"
 
 namespace chaos {
@@ -20,8 +22,9 @@ constexpr std::size_t growth_bytes = 64 << 10;
 constexpr int most_strays = 16;
 
 std::string unique_stem(const std::filesystem::path& directory, Rank launch_rank) {
-  std::filesystem::create_directories(directory);
-  return directory / fmt::format("rank{}-{:08x}", launch_rank, std::random_device{}());
+  const std::filesystem::path place = relay::os::place_of_output(directory);
+  std::filesystem::create_directories(place);
+  return place / fmt::format("rank{}-{:08x}", launch_rank, std::random_device{}());
 }
 
 Descriptor create(const std::string& path) {

@@ -1,4 +1,5 @@
 #include "run/campaign.hpp"
+#include "os/output.hpp"
 
 #include <fmt/format.h>
 
@@ -60,8 +61,9 @@ class Campaign {
  public:
   explicit Campaign(const CampaignSettings& settings)
       : settings_(settings),
-        directory_(settings.directory.empty() ? make_temporary_directory()
-                                              : fs::absolute(settings.directory)) {}
+        directory_(settings.directory.empty()
+                       ? make_temporary_directory()
+                       : fs::absolute(relay::os::place_of_output(settings.directory))) {}
 
   ~Campaign() {
     std::error_code ignored;
