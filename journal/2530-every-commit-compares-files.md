@@ -38,7 +38,7 @@ A commit after a late load has one more epoch. Members that load two versions of
 ## What stays
 
 - A library that is opened and closed between two commits. Nothing tells of a `dlopen`, and the loader then has only a count of it. To look at each first update would miss a plugin that is closed before that.
-  To define `dlclose` in Relay would not reach Python or `librelay.so`, and `LD_AUDIT` must be set before the program starts. To refuse after any `dlclose` would refuse every user of `iconv`. None of these was built.
+  To define `dlclose` in Relay would not reach Python or `librelay.so`, and `LD_AUDIT` must be set before the program starts. To refuse after any `dlclose` would refuse every user of `iconv`. None of these was built then. [Entry 2860](2860-a-closed-library-is-seen.md) closes most of it.
 - A job without a `State` compares late files only when it admits newcomers.
 - A module that changes between its import and that of relay, in a process that has had children. One that was loaded by its path and freed before then.
 - Two files without build ids that were both deleted before Relay looked, and differ only in their variables.

@@ -5,7 +5,8 @@
 **How it shows.** `relay-kmer unitigs` refuses a checkpoint of 08f545a7 that is read-only.
 It exits with "is read-only, so it can't record that its commit is now graph's". 08f545a7 restores it.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`checkpoint_options` gives a name, so `Directory::give_name` must write. `relay-kmer` compares the reads by itself, and could skip that record.
+**Cause.** Its graph has no name, and to take it under the name `graph` needs a record in the directory.
 
-**Case.** `tests/known_bugs/kmer/old_checkpoint_must_be_writable.sh`.
+**Fix.** In a read-only directory `relay-kmer` opens such a graph without a name. It compares the reads by itself. That costs nothing.
+
+**Test.** `python.test_read_only` opens every format read-only, from C++, Python and `relay-kmer`.

@@ -5,7 +5,10 @@
 **How it shows.** Under `--restart`, a Python script that is refused a thread is not replaced. The job goes on without it.
 It ends with a bare `RuntimeError`, and the job finishes with one process fewer.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`run_interruptibly` throws `std::system_error`, which `is_lack()` does not know once pybind11 has translated it. It should become `OSError`, and `Session::leave_all` should need no thread.
+**Cause.** The refusal became a `RuntimeError`, and one of a descriptor a plain `Error`, and neither counted as a shortage. The way out of the job needed a thread too.
 
-**Case.** `tests/known_bugs/launcher/refused_thread_is_not_replaced.sh`.
+**Fix.** Whatever the library knows as a lack raises a subclass of `Error` that counts as one. A script that gets no thread leaves in place.
+
+**Cost.** Ctrl-C does not interrupt that leaving.
+
+**Test.** `python.test_refusals` also refuses each thread and each descriptor in turn, in a job with a regroup.
