@@ -8,3 +8,29 @@ One machine has no tunnels, no stolen time and one kernel for all hosts, so it c
 2. Is a rack's cut told to all within the timeout plus 2 s? It was 33 to 35 s, and the last host heard 6 to 9 s later.
 3. Does SIGTERM to every fifth host cost one regroup and no work?
 4. Do 1,000 machines start, verify and outlive a kill?
+
+## 256 machines at 711d4c15
+
+They were virtual machines of one core, with 16 processes each and no cap. One job ran for 24 minutes. It counted 8 billion skewed keys a round, and held its table against a replay after each.
+A supervisor brought every launcher back with `--rejoin`, 30 s after it had ended. Each fault struck once. A partition takes 2 s to reach all machines, so its times have that range.
+
+**All 34 rounds were committed, and no table was wrong.** A calm round took 20 to 31 s.
+
+| Fault, in this order | What happened |
+|---|---|
+| SIGTERM to every fifth host | All 51 left within 16 s, at the round's commit. One regroup, and no work was lost. The restore ended 9 s later |
+| They come back | 23 s from the stop to the restore's end, of which 19 are the restore |
+| A host is paused for 45 s, and a process is killed elsewhere | Told after 1.4 to 1.9 s. The restore ended 9 s after the pause |
+| A rack of 32 is cut off | Told after 30.2 to 32.3 s, with all 224 hosts within 0.3 s. Restored 14 s later |
+| It comes back | 23 s |
+| A split in half for 18 s | A round took 50 s. Nobody was named |
+| Five hosts lose 3% of their packets for 50 s | No round took longer |
+| Three hosts lose power 6 s apart, the first among them | Told after 31 s, and restored 28 s later. **It took two regroups**: the first still had two of the dead |
+| Three dead paths for 70 s | No round took longer |
+| Two racks can't reach each other for 90 s | No round took longer |
+| One host has 2 Mbit/s, and a process is killed elsewhere | Told after 4 s. Restored 32 s later |
+| One host has 1 Mbit/s, and the first rack is cut off | **Told after 39 to 41 s, and the slow host after 44 to 46. The regroup stood still for 37 s**, until 15 s after the cap was lifted |
+| SIGTERM to one host, 5 s into a round | It left after 18 s, at the round's commit. One regroup |
+| A lasting split in half | All 256 were told after 30 to 33 s. One half regrouped, and rightly found the commit gone |
+
+In the failing row, the slow host sent 3,700 segments a second and opened 50 to 100 calls a second, while the job had nothing to send. A healthy host sent 2,300 segments a second. So Relay's own traffic filled that link.
