@@ -1,8 +1,11 @@
-# Bug 2302: a host's only process is not replaced after a lack of memory
+# Bug 2302: a host's only process was not replaced after a lack of memory
 
-**Found by** an independent check. It is the same at 5192013e.
+**Found by** an independent check.
 
-**How it shows.** Under `--restart`, the only process of a host is refused memory. Its replacement is told "this node has left the job, as all its members have", and the job goes on with one host fewer.
-After SIGKILL it is replaced. No answer is wrong, and no commit is lost.
+**How it showed.** Under `--restart`, the replacement was told "this node has left the job, as all its members have", and the job went on with one host fewer.
 
-**Not mended.** By reading, the starved process ends in good order, so its agent takes the host to have left. It should stay for an applicant, as it does after a crash.
+**Cause.** A starved process leaves in good order, so its agent took the host to be vacated, and said farewell.
+
+**Fix.** A host is not vacated while its launcher expects a replacement. That costs nothing.
+
+**Test.** `test_so_is_a_hosts_only_one` in `launcher.test_shortage`.

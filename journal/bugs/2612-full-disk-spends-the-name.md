@@ -1,11 +1,13 @@
-# Bug 2612: a full disk at the first start spends a supervised job's name
+# Bug 2612: a full disk at the first start spent a supervised job's name
 
 **Found by** a model that tested Relay as an operator.
 
-**How it shows.** If the disk is full at its first start, a job on several hosts with `--resume=any` never starts again.
-The first try warns and aborts. Every later one exits with "there is no job to rejoin", although the disk has room.
+**How it showed.** The first try warned and aborted. Every later one exited with "there is no job to rejoin", although the disk had room.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`JobNaming::record_new_job` only warns if it can't write its record. With `--resume=any` the start should fail before the name is spent.
+**Cause.** Node rank 0 only warned if it could not write its record. The job formed, which spent the name.
 
-**Case.** `tests/known_bugs/state/full_disk_spends_the_name.sh`.
+**Fix.** With `--resume=any` the start fails before the job forms. A directory that already has a commit needs no record ([bug 2611](2611-backup-stops-reruns.md)), so a job that only reads one still runs.
+
+**Cost.** A program that makes no commit now needs a writable directory too, if it is given `--resume=any` and an empty one.
+
+**Test.** `TheFirstStart` in `launcher.test_reruns`.

@@ -290,8 +290,13 @@ int Agent::count_needed_ports() const {
 
 Ticket Agent::expect(Rank launch_rank, std::uint64_t node_key, bool is_applicant) {
   for (Guest& guest : guests_) {
-    if (guest.lifeline && guest.caller > 0 && ::kill(guest.caller, 0) != 0 && errno == ESRCH)
-      guest.lifeline.reset();
+    if (guest.is_dead || guest.caller <= 0 || ::kill(guest.caller, 0) == 0 || errno != ESRCH)
+      continue;
+    guest.lifeline.reset();
+    // A ruling may need the ledger of any member of its generation.
+    guest.is_dead = !guest.channel && roster() != nullptr &&
+                    roster()->rank_of(guest.member.incarnation) == Roster::newcomer;
+    if (guest.is_dead) guest.ledger->unmap();
   }
   guests_.push_back({.member = {.launch_rank = launch_rank, .node_key = node_key},
                      .is_applicant = is_applicant,
@@ -322,7 +327,10 @@ Standing Agent::standing(int serial) const {
 
 Agent::Program Agent::program(int serial) const {
   const Guest& guest = guests_[serial];
-  if (!guest.ledger) return {.has_called_in_vain = guest.has_called_in_vain};
+  if (!guest.ledger) {
+    return {.has_called_in_vain = guest.has_called_in_vain,
+            .has_another_build = guest.has_another_build};
+  }
   const Conduct& conduct = guest.ledger->conduct();
   return {.has_joined = true,
           .has_called_in_vain = guest.has_called_in_vain,
@@ -412,7 +420,8 @@ void Agent::answer_joiners(Time now) {
   // Any that gets no answer calls again.
   if (!entrance_) return;
   for (Caller& joiner : joiners) {
-    if (may_carry_on()) entrance_->answer(std::move(joiner), *roster(), now);
+    if (may_carry_on() || core_->follows_a_running_job())
+      entrance_->answer(std::move(joiner), *roster(), now);
   }
   entrance_->step(now);
 }
@@ -487,6 +496,7 @@ std::optional<std::string> Agent::enrol(Guest& guest, const Enrolment& enrolment
     return who + " sent an enrolment that makes no sense";
   }
   if (const auto difference = how_it_differs(enrolment.command, enrolment.files)) {
+    guest.has_another_build = true;
     return concat(who, " has ", *difference, " than the first to join the job. ",
                   advice_on_commands);
   }

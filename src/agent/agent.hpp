@@ -45,6 +45,8 @@ class Agent {
     bool has_joined = false;
     /// The last program to call with that ticket has not enrolled. An earlier one may have.
     bool has_called_in_vain = false;
+    /// That is why it was turned away.
+    bool has_another_build = false;
     /// It has joined, and has neither left nor ended.
     bool is_present = false;
     /// The rest is as in Conduct.
@@ -132,7 +134,10 @@ class Agent {
     /// Of a process whose wrapper has closed the one that it should have inherited.
     std::optional<os::Lifeline> lifeline;
     bool has_gone = false;
+    /// It no longer exists, and is in no generation.
+    bool is_dead = false;
     bool has_called_in_vain = false;
+    bool has_another_build = false;
     /// The id of the process that has enrolled, as it is seen from here, or zero.
     int caller = 0;
     std::optional<Duration> pause_limit;

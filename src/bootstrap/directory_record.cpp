@@ -1,6 +1,7 @@
 #include "bootstrap/directory_record.hpp"
 
 #include <fcntl.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -81,17 +82,48 @@ bool could_be_made(const fs::path& path) {
   }
 }
 
+bool has_a_commit(const fs::path& directory) {
+  // A program may give its Checkpoints a subfolder of any name.
+  constexpr int most_levels = 3;
+  std::error_code error;
+  constexpr auto options = fs::directory_options::skip_permission_denied |
+                           fs::directory_options::follow_directory_symlink;
+  for (fs::recursive_directory_iterator entry{directory, options, error}; entry != fs::end(entry);
+       entry.increment(error)) {
+    if (::fnmatch("commit-[0-9]*-*[0-9]", entry->path().filename().c_str(), 0) == 0) return true;
+    if (entry.depth() >= most_levels) entry.disable_recursion_pending();
+  }
+  return false;
+}
+
 }  // namespace
 
-DirectoryRecord::DirectoryRecord(fs::path directory, const std::string& key)
+DirectoryRecord::DirectoryRecord(fs::path directory, const std::string& name,
+                                 const std::string& command)
     : directory_(std::move(directory)),
-      path_(directory_ / "relay-jobs" / Secret{key}.fingerprint()),
-      folder_of_added_(path_.string() + "-added") {}
+      prefix_(Secret{name}.fingerprint() + '-'),
+      earlier_path_(directory_ / "relay-jobs" / Secret{concat(name, '\n', command)}.fingerprint()),
+      path_(earlier_path_.parent_path() / (prefix_ + earlier_path_.filename().string())),
+      folder_of_added_(earlier_path_.string() + "-added") {}
 
 DirectoryRecord::Finding DirectoryRecord::look() const {
-  os::forget_missing_name(path_);
-  if (::access(path_.c_str(), F_OK) == 0) return Finding::has_had_a_job;
+  for (const fs::path& path : {earlier_path_, path_}) {
+    os::forget_missing_name(path);
+    if (::access(path.c_str(), F_OK) == 0) return Finding::has_had_a_job;
+  }
   return errno == ENOENT && could_be_made(path_) ? Finding::no_job_yet : Finding::unknown;
+}
+
+bool DirectoryRecord::may_be_a_backup() const {
+  const auto may_have_the_name = [&](const std::string& entry) {
+    return entry.starts_with(prefix_) || entry.find('-') == std::string::npos;
+  };
+  try {
+    return std::ranges::none_of(os::list_folder(path_.parent_path()), may_have_the_name) &&
+           has_a_commit(directory_);
+  } catch (const Error&) {
+    return false;
+  }
 }
 
 void DirectoryRecord::write() const {

@@ -11,8 +11,9 @@ namespace relay::bootstrap {
 
 class DirectoryRecord {
  public:
-  /// The `key` stands for the job's secret, name and command.
-  DirectoryRecord(std::filesystem::path directory, const std::string& key);
+  /// The `name` stands for the job's secret too.
+  DirectoryRecord(std::filesystem::path directory, const std::string& name,
+                  const std::string& command);
 
   const std::filesystem::path& directory() const { return directory_; }
 
@@ -23,6 +24,9 @@ class DirectoryRecord {
     has_had_a_job
   };
   Finding look() const;
+  /// Whether the directory has a commit, and no record that gives the name to another command. A
+  /// backup need have no more than that.
+  bool may_be_a_backup() const;
 
   /// It then outlasts a power cut. Throws Error if the directory does not take it.
   void write() const;
@@ -36,6 +40,9 @@ class DirectoryRecord {
 
  private:
   std::filesystem::path directory_;
+  /// The file's name begins with this, unless an earlier release wrote it.
+  std::string prefix_;
+  std::filesystem::path earlier_path_;
   std::filesystem::path path_;
   std::filesystem::path folder_of_added_;
 };

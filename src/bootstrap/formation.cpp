@@ -86,14 +86,15 @@ bool Formation::hear(Seat& seat, ToServer message) {
   if (seat.trouble == Trouble::late_to_join) return true;
   if (auto* const enrolments = std::get_if<Enrolments>(&message)) {
     pause_limit_ms_ = shorter_limit(pause_limit_ms_, enrolments->pause_limit_ms);
-    if (const auto objection = objection_to_program(seat, *enrolments)) {
-      abandon({*objection});
-      return true;
+    std::vector<Member> members = std::exchange(enrolments->members, {});
+    seat.uncompared.push_back(std::move(*enrolments));
+    // A job that may leave hosts out has the build of node rank 0, which it can't.
+    if (min_nodes_ == 0 || enrolled_command_) {
+      compare_programs(seat);
+    } else if (&seat == &seats_.front()) {
+      for (Seat& each : seats_) compare_programs(each);
     }
-    if (!enrolled_command_) enrolled_command_ = {enrolments->command, seat.node.host};
-    layout_.command = enrolled_command_->first;
-    std::ranges::copy(files_.add(enrolments->files), std::back_inserter(layout_.files));
-    return enrol(seat, std::move(enrolments->members));
+    return enrol(seat, std::move(members));
   }
   if (const auto* const address = std::get_if<AgentAddress>(&message))
     return note_address(seat, *address);
@@ -155,6 +156,20 @@ std::optional<std::string> Formation::objection_to_program(const Seat& seat,
   if (const auto file = files_.what_differs(enrolments.files))
     return concat(who, *file, " than those on another host. ", advice_on_commands);
   return std::nullopt;
+}
+
+void Formation::compare_programs(Seat& seat) {
+  for (const Enrolments& enrolments : std::exchange(seat.uncompared, {})) {
+    if (seat.trouble == Trouble::other_build || phase_ != Phase::enrolling) return;
+    if (const auto objection = objection_to_program(seat, enrolments)) {
+      if (!seat.trouble) seat.trouble = Trouble::other_build;
+      if (!can_spare(laggards())) abandon({*objection});
+      return;
+    }
+    if (!enrolled_command_) enrolled_command_ = {enrolments.command, seat.node.host};
+    layout_.command = enrolled_command_->first;
+    std::ranges::copy(files_.add(enrolments.files), std::back_inserter(layout_.files));
+  }
 }
 
 bool Formation::enrol(Seat& seat, std::vector<Member> members) {

@@ -27,6 +27,8 @@ struct Seat {
   /// By seat. Nothing until its agent has called all the others.
   std::optional<AgentSet> unreached;
   std::size_t enrolled_count = 0;
+  /// Those whose programs have yet to be compared with the job's, without their members.
+  std::vector<Enrolments> uncompared;
   /// Why it is no part of generation 0, once that is certain.
   std::optional<Trouble> trouble;
   bool has_ended_well = false;
@@ -73,6 +75,7 @@ class Formation {
   bool note_unreached(Seat& seat, const std::vector<AgentId>& agents);
   std::optional<std::string> objection_to_program(const Seat& seat,
                                                   const Enrolments& enrolments) const;
+  void compare_programs(Seat& seat);
   bool enrol(Seat& seat, std::vector<Member> members);
   void note_absence(Seat& seat, Trouble trouble, const std::vector<Rank>& ranks,
                     const std::string& explanation);

@@ -85,6 +85,8 @@ const char* to_string(Trouble trouble) {
       return "had a process that ended before the job formed";
     case Trouble::late_to_join:
       return "had a process that did not call Job::join() in time";
+    case Trouble::other_build:
+      return "had another build of the program or of a library";
     case Trouble::silent:
       return "fell silent, or did not finish calling the others";
     case Trouble::dead_links:

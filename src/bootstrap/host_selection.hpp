@@ -17,7 +17,7 @@ namespace relay::bootstrap {
 /// and Job::size(). See journal/115-starting-without-the-bad-hosts.md.
 int min_nodes_from_environment();
 
-enum class Trouble { absent, gone, lost_a_process, late_to_join, silent, dead_links };
+enum class Trouble { absent, gone, lost_a_process, late_to_join, other_build, silent, dead_links };
 
 /// What the rendezvous knows of one host. Host 0 has the rendezvous.
 struct Candidate {

@@ -20,6 +20,10 @@ Duration mean_interval(int node_count) {
   return std::max(shortest_interval, node_count * interval_for_each_node);
 }
 
+bool has_node_zero(const Roster& roster, const RankLayout& layout) {
+  return roster.members.front().launch_rank < layout.shares.front().process_count;
+}
+
 }  // namespace
 
 Duration longest_interval(int node_count) {
@@ -48,7 +52,8 @@ void RendezvousWatch::step(Time now, const Roster* running) {
     channel_.reset();
     deadline_ = never;
   }
-  if (running == nullptr || has_ended_well_) {
+  // Node rank 0 may have ended well by leaving a job that goes on.
+  if (running == nullptr || (has_ended_well_ && has_node_zero(*running, config_.layout))) {
     deadline_ = never;
   } else if (deadline_ == never) {
     deadline_ = now + draw_interval(config_.node.node_count);
@@ -62,6 +67,7 @@ void RendezvousWatch::say_ended_well() {
 }
 
 void RendezvousWatch::call(Time now, const Roster& running) {
+  has_ended_well_ = false;
   deadline_ = now + patience_with_a_silent_host;
   look_up_the_name(now);
   const auto address = choose_address();
@@ -109,8 +115,9 @@ void RendezvousWatch::look_up_the_name(Time now) {
 
 bool RendezvousWatch::listen(Time now, const Roster* running) {
   while (const auto message = channel_->receive_as<FromServer>()) {
-    has_ended_well_ |= std::holds_alternative<EndedWell>(*message);
-    if (has_ended_well_ || std::holds_alternative<SeatProbe>(*message)) continue;
+    const bool is_the_end = std::holds_alternative<EndedWell>(*message);
+    has_ended_well_ |= is_the_end;
+    if (is_the_end || std::holds_alternative<SeatProbe>(*message)) continue;
     if (!std::holds_alternative<DescriptorWanted>(*message) || running == nullptr) return false;
     channel_->send(wire::encode(ToServer{JobDescriptor{config_.layout, PackedRoster{*running}}}));
   }

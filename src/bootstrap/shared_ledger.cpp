@@ -48,6 +48,14 @@ void SharedLedger::close_descriptor() {
   memory_.close();
 }
 
+void SharedLedger::unmap() {
+  if (!copy_.empty()) return;
+  copy_.assign(first_page_.bytes().begin(), first_page_.bytes().begin() + sizeof(Front));
+  memory_.close();
+  first_page_ = {};
+  whole_ = {};
+}
+
 bool SharedLedger::has_died() const {
   // glibc would trust the rest of the mutex, so only the kernel's word of it is read.
   const int word = std::atomic_ref{front().life.__data.__lock}.load();
@@ -61,7 +69,7 @@ std::span<LedgerMemory::Row> SharedLedger::rows() {
 }
 
 std::span<LedgerMemory::Row> SharedLedger::mapped_rows() {
-  const auto bytes = (whole_.bytes().empty() ? first_page_ : whole_).bytes().subspan(sizeof(Front));
+  const auto bytes = (whole_.bytes().empty() ? start() : whole_.bytes()).subspan(sizeof(Front));
   return {reinterpret_cast<Row*>(bytes.data()), bytes.size() / sizeof(Row)};
 }
 

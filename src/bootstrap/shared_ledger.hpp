@@ -3,6 +3,8 @@
 
 #include <pthread.h>
 
+#include <vector>
+
 #include "os/mapping.hpp"
 #include "roster/ledger.hpp"
 
@@ -43,6 +45,9 @@ class SharedLedger final : public LedgerMemory {
 
   /// In the agent, once the process has gone. What it has written can still be read.
   void close_descriptor();
+  /// In the agent, once the process is dead and in no generation. Only a copy of the header stays,
+  /// since a process may have only so many mappings.
+  void unmap();
 
   /// Whether a thread has died during its Vigil. It never waits, whatever the memory holds.
   bool has_died() const;
@@ -55,7 +60,8 @@ class SharedLedger final : public LedgerMemory {
     pthread_mutex_t life;
   };
 
-  Front& front() const { return *reinterpret_cast<Front*>(first_page_.bytes().data()); }
+  Front& front() const { return *reinterpret_cast<Front*>(start().data()); }
+  std::span<std::byte> start() const { return copy_.empty() ? first_page_.bytes() : copy_; }
   std::span<Row> rows() override;
   std::span<Row> mapped_rows();
 
@@ -63,6 +69,7 @@ class SharedLedger final : public LedgerMemory {
   /// The header must not move, so the memory is mapped a second time once it has grown.
   os::Mapping first_page_;
   os::Mapping whole_;
+  mutable std::vector<std::byte> copy_;
 };
 
 }  // namespace relay

@@ -77,10 +77,14 @@ void AgentCore::hear(std::uint64_t incarnation, const FromProcess& message, Time
 
 void AgentCore::take_order(const LocalProcess& process, const Order& order, Time now) {
   const std::uint64_t incarnation = process.standing.member.incarnation;
-  if (process.rank && !order.is_drain()) return evictor_.take(incarnation, order, now);
+  if (process.rank && order.is_eviction()) return evictor_.take(incarnation, order, now);
   std::optional<std::string> objection = "the process that was asked is no longer in the job";
-  if (process.rank) objection = drain_.order(now, order.to_drain);
-  if (!objection) drain_.reply_through(incarnation, order);
+  if (process.rank) {
+    objection = order.is_trial
+                    ? drain_.objection_to_order({order.to_drain.begin(), order.to_drain.end()}, now)
+                    : drain_.order(now, order.to_drain);
+  }
+  if (!objection && order.is_drain()) drain_.reply_through(incarnation, order);
   processes_.tell({{incarnation}, OrderReply{order.id, objection.value_or("")}});
 }
 
@@ -393,7 +397,7 @@ bool AgentCore::is_vacated() const {
     return !process.is_present && (process.has_left || !process.rank);
   };
   return membership_ && !electorate().ranks_of(membership_->self()).empty() &&
-         std::ranges::all_of(processes_, has_gone_in_order) && !is_needed();
+         !expects_applicant_ && std::ranges::all_of(processes_, has_gone_in_order) && !is_needed();
 }
 
 }  // namespace relay

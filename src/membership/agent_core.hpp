@@ -65,6 +65,10 @@ class AgentCore {
   bool have_all_gone() const { return membership_ && membership_->known().have_all_gone(); }
   /// Anywhere that answers.
   bool has_members_left() const { return admissions_.has_members_left(); }
+  /// It has no members itself, as before its admission, and is in touch with some.
+  bool follows_a_running_job() const {
+    return !membership_ && !leaving_.has_begun() && has_members_left();
+  }
   /// Whether the job failed longer ago than pauses within the limit can explain: one before the
   /// first survivor asks for a regroup, and one for which that waits.
   bool is_regroup_overdue(Time now) const;

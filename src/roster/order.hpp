@@ -21,7 +21,7 @@ struct Order {
   std::vector<AgentId> to_evict;
   /// All that are drained together. None of them is an heir to another.
   std::vector<AgentId> to_drain;
-  /// Of an eviction: it only asks whether the agent runs, and has any objection by now.
+  /// It only asks whether the agent runs, and has any objection by now.
   bool is_trial = false;
   /// Of an eviction: it goes ahead even if those agents answer.
   bool is_forced = false;
@@ -31,7 +31,8 @@ struct Order {
   std::optional<Time> received_at() const {
     return received_ticks ? std::optional{Time{Duration{*received_ticks}}} : std::nullopt;
   }
-  bool is_drain() const { return to_evict.empty(); }
+  bool is_eviction() const { return !to_evict.empty(); }
+  bool is_drain() const { return !is_eviction() && !is_trial; }
   static auto fields(auto& self) {
     return std::tie(self.id, self.to_evict, self.to_drain, self.is_trial, self.is_forced,
                     self.received_ticks);

@@ -55,5 +55,19 @@ class AfterADrain(GatedTest):
         self.go_on_without_it()
 
 
+class SeveralHosts(GatedTest):
+    def test_none_gets_notice_if_one_objects(self):
+        self.count = 3
+        self.hold("restoring", 0, range(2))
+        for host in range(2):
+            self.launch(host, "--commands-differ")
+        self.command = self.obedient_puppet
+        self.launch(2, "--commands-differ")
+        self.wait_for("held restoring 0", range(2))
+        for _ in range(3):
+            self.assertIn("has no Checkpoints", self.give_order("drain", [1, 2]).stderr)
+        self.assertNotIn("has notice", self.hosts[1].errors)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -45,6 +45,14 @@ class Joining(JoiningTest):
         self.assert_nothing_was_redone()
         self.assertNotIn((5, "applied 0"), self.said)
 
+    def test_one_joins_through_another_that_has_yet_to_be_admitted(self):
+        self.start_job(3)
+        port = reserve_port(self)
+        self.join(3, self.address_by(1), "--join-port", port)
+        self.join(4, f"127.0.0.1:{port}")
+        self.release()
+        self.assert_ends(10)
+
     def test_two_launchers_of_one_node_rank_share_its_ranks_and_add_none(self):
         self.start_job(3)
         self.follow("twin", self.knock(2, self.address_by(0)))

@@ -1,6 +1,8 @@
 """A process of another build never gets into a job, unless the job allows that."""
 
+import os
 import shutil
+import signal
 import struct
 import unittest
 from pathlib import Path
@@ -74,6 +76,25 @@ class OtherBuilds(JoiningTest):
         for launcher in [self.start_node(host, 2, "-n", 1, *self.command) for host in range(2)]:
             self.assertNotEqual(launcher.finish(), 0)
             self.assertRegex(launcher.lines(1)[0], REFUSAL)
+
+    def test_but_it_may_start_without_the_host_of_the_other(self):
+        self.rebuild(1)
+        self.count = 3
+        for host in range(3):
+            self.launch(host, "--min-nodes", 2)
+        self.assert_ends(4, failing=[1])
+        self.assertRegex(self.log, "node rank 1 .* had another build")
+
+    def test_a_replacement_of_another_build_is_tried_only_once(self):
+        self.command[2] = self.command[2].replace('exec "$@"', '{ "$@" || kill -ABRT $$; }')
+        self.start_job(2, "--restart")
+        (self.folder / "host1/program").unlink()
+        self.rebuild(1)
+        os.kill(self.hosts[1].children()[0], signal.SIGKILL)
+        self.await_failure()
+        self.release()
+        self.assert_ends(3)
+        self.assertEqual(self.log.count("restarting rank"), 1, self.log)
 
     def test_a_job_may_allow_it(self):
         self.rebuild(2)

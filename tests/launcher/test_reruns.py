@@ -70,13 +70,52 @@ class AllHostsAreLost(RerunTest):
         self.launch_all()
         self.assert_refused("no job to rejoin")
 
+    def test_it_goes_on_from_a_backup_by_the_manuals_recipe(self):
+        backup = self.folder / "backup"
+        [commit] = self.saved.glob("commit-of-*/commit-*[0-9]")
+        shutil.copytree(commit, backup / commit.relative_to(self.saved))
+        shutil.rmtree(self.saved)
+        backup.rename(self.saved)
+        del self.disks[1]
+        self.launch_all()
+        self.assert_ends(6)
+        self.assertEqual(self.numbers_after("restored"), [(0, 6), (1, 6)])
+
     def test_nor_does_another_command_get_the_name(self):
         self.command[-1] += 1
         self.launch_all()
         self.assert_refused("no job to rejoin")
 
 
+class TheFirstStart(RerunTest):
+    def test_a_directory_that_takes_no_record_does_not_spend_the_name(self):
+        self.count = 2
+        self.saved.mkdir()
+        (self.saved / "relay-jobs").touch()
+        self.launch_all()
+        self.assertNotIn(0, self.finish().values(), self.log)
+        self.assertIn("could not start it again", self.hosts[0].errors)
+        (self.saved / "relay-jobs").unlink()
+        self.launch_all()
+        self.assert_ends(4)
+
+
 class TheJobStillRuns(RerunTest):
+    def test_a_rerun_finds_it_after_node_rank_0_has_left_it_and_ended_well(self):
+        self.flags = ("--min-nodes", 2, "--startup-timeout", 8)
+        self.count = 3
+        self.hold("making", 1, [2])
+        for rank in range(2 * EACH):
+            (self.folder / f"leave-{rank}").touch()
+        self.launch_all()
+        self.assertEqual([self.hosts[host].finish() for host in (0, 1)], [0, 0])
+        self.wait_for("held making 1", [2])
+        for host in 0, 1:
+            self.launch(host)
+        wait_until(lambda: "waits for a regroup" in self.hosts[0].errors or
+                   STARTS_AGAIN in self.hosts[0].errors, "it has had its answer")
+        self.assertNotIn(STARTS_AGAIN, self.hosts[0].errors)
+
     def test_a_rerun_rejoins_it(self):
         self.start_job(3)
         self.hold("failed", 0, [1, 2])

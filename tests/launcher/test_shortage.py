@@ -6,6 +6,7 @@ import os
 import resource
 import signal
 import unittest
+from pathlib import Path
 
 from gated import WAITS_FOR_A_COMMIT, GatedTest
 from harness import RELAY
@@ -86,6 +87,17 @@ class Restarts(GatedTest):
     def test_its_launcher_expects_that_without_a_flag(self):
         self.assert_the_regroup_waits()
 
+    def test_so_is_a_hosts_only_one(self):
+        self.count = 3
+        (self.folder / "making-1-2").write_text("starve")
+        self.hold("restoring", 1, [0])
+        for host in range(3):
+            self.follow(host, self.start_node(host, 3, "-n", 1, "--restart", *self.command))
+        wait_until(lambda: (0, "held restoring 1") in self.said, "the job has regrouped")
+        self.release()
+        self.release("restoring", 1)
+        self.assert_ends(3)
+
     def test_its_replacement_may_apply_before_the_regroup(self):
         self.start_job(3, "--restart")
         self.hold("failed", 0, [1])
@@ -120,7 +132,7 @@ class Restarts(GatedTest):
         self.assertEqual(report["nodes"], 3)
         self.assertEqual([row["node"] for row in report["processes"]], [0, 0, 1, 1, 2, 2, 2, 2])
 
-    def test_the_launcher_keeps_no_descriptor_of_the_replaced(self):
+    def test_the_launcher_keeps_no_descriptor_or_mapping_of_the_replaced(self):
         launcher = self.start("-n", 2, "--restart", *self.obedient_puppet)
         survivor, victim = launcher.events("joined", 2)
 
@@ -133,6 +145,7 @@ class Restarts(GatedTest):
             [victim] = launcher.events("joined", 1)
             self.regroup({launcher: [survivor, victim]}, generation, [victim])
         wait_until(lambda: count() < at_first + 4, "the descriptors are closed")
+        self.assertLessEqual(Path(f"/proc/{launcher.pid}/maps").read_text().count("ledger"), 4)
 
 
 class Settings(GatedTest):

@@ -19,17 +19,3 @@ END
 
 # count PHASES NAME [FLAG...]
 count() { launch 60 -n 2 --checkpoint-dir saved "${@:3}" "$python" counts.py "$1" "$2"; }
-
-# One try of a job on two hosts that is started again until it succeeds.
-try_supervised() {
-  local node
-  for node in 0 1; do
-    RELAY_JOIN_DIR=$folder/home$node launch 40 -n 1 --nodes 2 --node-rank $node \
-      --rendezvous "$rendezvous" --checkpoint-dir "$1" --resume=any "$python" counts.py 2 run7 \
-      >log$node 2>&1 &
-  done
-  wait $!
-  local code=$?
-  wait
-  return $code
-}

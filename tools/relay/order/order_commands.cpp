@@ -53,17 +53,22 @@ class Target {
   void drain(Duration patience) const {
     const std::vector<Response> signs = ask(ranks_, insight::AskReading{}, time_to_answer);
     std::set<AgentId> silent = agents_;
+    std::vector<Rank> awake;
     for (std::size_t index = 0; index < ranks_.size(); ++index) {
-      if (signs[index] == Response::replied)
-        silent.erase(view_.roster.members[ranks_[index]].agent);
+      if (signs[index] == Response::replied &&
+          silent.erase(view_.roster.members[ranks_[index]].agent) > 0)
+        awake.push_back(ranks_[index]);
     }
     if (!silent.empty())
       fail("drain",
            "no process on a host answers from here. If the host runs, give the command there. If "
            "it is dead, use `relay evict`");
 
-    const Time until = Clock::now() + patience;
     const Order order{.id = random_number(), .to_drain = {agents_.begin(), agents_.end()}};
+    // No host gets notice if any has an objection.
+    ask(awake, Order{.id = random_number(), .to_drain = order.to_drain, .is_trial = true},
+        time_to_answer);
+    const Time until = Clock::now() + patience;
     const std::vector<Response> ends = ask(ranks_, order, patience);
     if (std::ranges::count(ends, Response::gone) > 0)
       fail("drain", "a process there ended before it had handed over, which is a loss like any");
@@ -196,9 +201,9 @@ class Target {
       const auto* const answer = std::get_if<OrderReply>(&reply);
       const auto* const order = std::get_if<Order>(&question);
       if (answer != nullptr && order != nullptr && !answer->objection.empty())
-        fail(order->is_drain() ? "drain" : "evict", answer->objection);
-      // One answer to a trial is enough.
-      return order == nullptr || !order->is_trial;
+        fail(order->is_eviction() ? "evict" : "drain", answer->objection);
+      // One answer to an eviction's trial is enough.
+      return order == nullptr || !order->is_trial || !order->is_eviction();
     };
     return insight::canvass(job_.secret, addressees, question, patience, check, thirds());
   }

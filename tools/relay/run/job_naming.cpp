@@ -17,7 +17,7 @@ using bootstrap::DirectoryRecord;
 std::optional<DirectoryRecord> directory_record_of(const JobNaming& naming) {
   const auto directory = os::text_from_environment("RELAY_CHECKPOINT_DIR");
   if (!directory || naming.key_in_directory.empty()) return std::nullopt;
-  return DirectoryRecord{*directory, naming.key_in_directory};
+  return DirectoryRecord{*directory, naming.key_in_directory, naming.identity.command};
 }
 
 bool may_start_again() {
@@ -33,6 +33,8 @@ void consult_directory(JobNaming& naming, int node_rank) {
   naming.may_rejoin = true;
   naming.is_rerun = finding == DirectoryRecord::Finding::has_had_a_job;
   naming.is_spent &= !naming.is_rerun;
+  naming.has_a_backup = naming.is_spent && record->may_be_a_backup();
+  naming.is_first_start &= !naming.has_a_backup;
   if (naming.is_rerun && node_rank == 0) naming.added_hosts = record->count_added_hosts();
 }
 
@@ -66,7 +68,7 @@ JobNaming JobNaming::settle(const std::vector<std::string>& command, const std::
       .is_spent = record.is_spent(),
       .record = record};
   // After that record, which a job spends only once the directory has its own.
-  naming.key_in_directory = concat(key, '\n', naming.identity.command);
+  naming.key_in_directory = key;
   consult_directory(naming, node_rank);
   const std::string subject = name ? concat("the name \"", *name, '"') : "this step";
   if (naming.is_spent && !naming.may_rejoin) {
@@ -89,7 +91,7 @@ JobNaming JobNaming::settle(const std::vector<std::string>& command, const std::
 void JobNaming::apply_to(bootstrap::RendezvousClient::Config& config) const {
   config.node.identity = identity;
   config.node.may_rejoin = may_rejoin;
-  config.node.is_name_spent = is_spent;
+  config.node.is_name_spent = is_spent && !has_a_backup;
   config.node.is_first_start = is_first_start;
   config.node.is_rerun = is_rerun;
   config.node.added_hosts = added_hosts;
@@ -107,8 +109,11 @@ void JobNaming::record_new_job() const {
     record_in_directory->write();
   } catch (const Error& error) {
     // A job may only read its directory. If it must write, its State says what is wrong.
-    os::log(may_start_again() ? os::LogLevel::warn : os::LogLevel::info,
-            "this job can't be started again under its name: ", error.what());
+    if (may_start_again() && !record_in_directory->may_be_a_backup()) {
+      throw StartupError(concat("the job did not start, since --resume=any could not start it ",
+                                "again: ", error.what(), ". Mend that, and give the same command"));
+    }
+    os::log(os::LogLevel::info, "the directory has no record of this job: ", error.what());
   }
 }
 

@@ -20,6 +20,8 @@ struct JobNaming {
   bool may_rejoin = false;
   /// The name has started a job, and this launcher may start no other.
   bool is_spent = false;
+  /// It may all the same, since its directory has been put back from a backup.
+  bool has_a_backup = false;
   /// These three are as in an Announcement.
   bool is_first_start = false;
   bool is_rerun = false;
@@ -33,7 +35,8 @@ struct JobNaming {
   static JobNaming settle(const std::vector<std::string>& command, const std::string& secret,
                           int node_rank);
   void apply_to(bootstrap::RendezvousClient::Config& config) const;
-  /// For node rank 0 of a new job, before that can form and so spend the name.
+  /// For node rank 0 of a new job, before that can form and so spend the name. Throws if the job is
+  /// meant to start again under that name, and could not.
   void record_new_job() const;
   /// For a launcher with a node rank beyond --nodes, once it has the job's settings.
   void record_added_host(int node_rank) const;

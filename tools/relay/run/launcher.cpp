@@ -273,6 +273,7 @@ int Launcher::fruitless_restarts(int serial) const {
 
 bool Launcher::may_restart(int serial) const {
   return !ending_signal_ && !is_dismissing_ && !(agent_.has_notice() && agent_.drain().is_over()) &&
+         !agent_.program(serial).has_another_build &&
          fruitless_restarts(serial) < options_.max_restarts;
 }
 
