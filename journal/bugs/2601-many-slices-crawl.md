@@ -5,7 +5,8 @@
 **How it shows.** A resumable phase of millions of slices takes quadratic time once a slow process's slices are dealt again.
 Work that takes 8 s in 4,000 slices had not ended after 75 s in 4 million.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-A process that is N slices behind leaves N ranges in `HalfDone::finished`, and `slice_left_at` walks them from the start for every slice. `make_slices` and `make_again` should keep a cursor.
+**Cause.** A process that is N slices behind leaves N ranges of finished slices, and each slice was found by a walk from the first. Rank 0 also took a step for each process and each round of the lag when it drew up those ranges.
 
-**Case.** `tests/known_bugs/state/many_slices_crawl.sh`.
+**Fix.** `SlicesLeft` keeps its place among the ranges. Rank 0 works out a round's ranges only where some process has stopped.
+
+**Test.** `HalfDone.AProcessThatIsFarBehindInALargeJobLeavesItsSlicesInOrder`, which would take 10^12 steps in either way. **Cost:** none.

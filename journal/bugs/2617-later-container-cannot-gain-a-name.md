@@ -5,7 +5,8 @@
 **How it shows.** A job that resumes can't give a name to a container that `keep_new_containers()` added without one.
 The job fails as `misuse`. The commit stays good.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`is_same_container` demands equal labels, and a name changes the label. It should accept any where the saved container has neither.
+**Cause.** A later container had to have the label that the commit has in its place, and a name changes the label.
 
-**Case.** `tests/known_bugs/state/later_container_cannot_gain_a_name.sh`.
+**Fix.** One that was saved without a name may gain one, unless the commit has that name in another place. A name can't be changed, since it is all that tells two stages apart.
+
+**Test.** `state.cases.LaterContainers`, `test_a_job_that_resumes_may_give_one_a_name_but_no_other_after_that`. **Cost:** none.

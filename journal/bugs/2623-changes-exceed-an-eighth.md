@@ -5,7 +5,8 @@
 **How it shows.** The saved changes of a part of 1 to 8 MiB can take 1 MiB, which is more than the promised eighth.
 On 4 nodes, commits held 2.77 times a part of 2.4 MB, where 2.25 are promised.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`most_chain_bytes` gives every part 1 MiB of room. It should give that only to parts under that size.
+**Cause.** `most_chain_bytes` gave every part 1 MiB of room.
 
-**Case.** `tests/known_bugs/memory/changes_exceed_an_eighth.sh`.
+**Fix.** Only parts under that size may double.
+
+**Test.** `Chain.MayDoubleOnlyIfItsPartsAreUnderAMiB`. **Cost:** parts of 1 to 8 MiB that don't compress are saved whole more often.

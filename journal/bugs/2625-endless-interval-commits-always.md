@@ -5,7 +5,8 @@
 **How it shows.** A `commit_interval` of `milliseconds::max()` commits after every slice.
 A phase of 100 slices a process committed 99 times.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`Resumer::compare_notes` converts the option to nanoseconds, which overflows. It should bound it first.
+**Cause.** The option overflowed when it was converted to nanoseconds.
 
-**Case.** `tests/known_bugs/state/endless_interval_commits_always.sh`.
+**Fix.** It is bounded when the `Checkpoints` is made, as `notice_wait` is where it is read.
+
+**Test.** `state.halves.SeesTheStart`, `test_the_longest_interval_commits_no_slice`. **Cost:** none.

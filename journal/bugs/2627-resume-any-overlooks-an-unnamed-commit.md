@@ -5,7 +5,8 @@
 **How it shows.** A job that gains the name which `--resume=any` demands starts afresh in silence, beside its own unnamed commit.
 It begins at phase 0, and exits with 0. The old files stay.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`require_demanded_phases` returns at once for a demand of 0. It should refuse a name without a commit while an unnamed one is unclaimed.
+**Cause.** `--resume=any` demanded nothing of the directory.
 
-**Case.** `tests/known_bugs/state/resume_any_overlooks_an_unnamed_commit.sh`.
+**Fix.** It is refused if the name has no commit, and the directory has only commits without a name that nobody has taken. The error names the option `subfolder`. Once any name has a commit there, the user has moved on, and a new name starts afresh.
+
+**Test.** `state.cases.EarlierJobs`, `test_any_does_not_pass_over_a_commit_that_only_lacks_the_name`. **Cost:** a trial without a name must be removed before the first named job.

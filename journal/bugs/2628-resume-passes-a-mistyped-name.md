@@ -5,7 +5,8 @@
 **How it shows.** `--resume=N` counts the phases of every name in the directory, so a job with a mistyped name starts afresh in silence.
 It begins at phase 0, and exits with 0. The old files stay.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`require_demanded_phases` adds up every `commit-of-*` folder. It should count only the names of this job's `Checkpoints`.
+**Cause.** The demand was met by the phases of any name in the directory.
 
-**Case.** `tests/known_bugs/state/resume_passes_a_mistyped_name.sh`.
+**Fix.** Some `Checkpoints` that the job has made must have a commit too. The other names still count, since a program may make its stages one by one.
+
+**Test.** `state.cases.EarlierJobs`, `test_but_only_for_a_job_that_has_one_of_their_names`. **Cost:** a program that makes its stages one by one, and removes the first one's folder, needs `--resume=any`.

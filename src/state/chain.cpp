@@ -16,8 +16,8 @@ std::uint64_t most_chain_bytes(const Survey& survey) {
                         static_cast<double>(std::max<std::uint64_t>(survey.first_stored_bytes, 1));
   const auto share = static_cast<std::uint64_t>(static_cast<double>(survey.plain_bytes) *
                                                 std::clamp(saving - 1, 0.125, 0.5));
-  return survey.plain_bytes +
-         std::max(share, std::min(survey.plain_bytes, survey.processes * small_part_bytes));
+  const bool is_small = survey.plain_bytes < survey.processes * small_part_bytes;
+  return survey.plain_bytes + (is_small ? survey.plain_bytes : share);
 }
 
 }  // namespace

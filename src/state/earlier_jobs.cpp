@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <string>
+#include <system_error>
 #include <vector>
 
+#include "job/checkpoint_numbers.hpp"
 #include "os/file.hpp"
 #include "os/text.hpp"
 #include "state/directory.hpp"
@@ -37,20 +39,30 @@ std::optional<WrittenCommit> newest_if_readable(const fs::path& folder) {
   }
 }
 
-std::vector<fs::path> folders_of_named(const fs::path& directory) {
+std::vector<fs::path> subfolders_of(const fs::path& directory, auto is_wanted) {
   std::vector<fs::path> folders;
   for (const std::string& name : os::list_folder(directory)) {
-    if (name.starts_with(Directory::prefix_of_named)) folders.push_back(directory / name);
+    if (std::error_code unknown; is_wanted(name) && fs::is_directory(directory / name, unknown))
+      folders.push_back(directory / name);
   }
   return folders;
 }
 
+std::vector<fs::path> folders_of_named(const fs::path& directory) {
+  return subfolders_of(directory, [](const std::string& name) {
+    return name.starts_with(Directory::prefix_of_named);
+  });
+}
+
 std::vector<fs::path> folders_of_unnamed(const fs::path& directory) {
-  std::vector<fs::path> folders{directory};
-  for (const std::string& name : os::list_folder(directory)) {
-    if (is_subfolder_of_unnamed(name)) folders.push_back(directory / name);
-  }
+  std::vector<fs::path> folders = subfolders_of(directory, is_subfolder_of_unnamed);
+  folders.push_back(directory);
   return folders;
+}
+
+bool has_work(const fs::path& folder) {
+  const std::optional<WrittenCommit> written = newest_if_readable(folder);
+  return written && !written->manifest.is_untouched();
 }
 
 /// Those that the program's other Checkpoints may have. Without a name it has no others.
@@ -63,19 +75,48 @@ std::vector<fs::path> folders_of_other_stages(const Store& store) {
   return folders;
 }
 
-const char* advice_on_other_folders(const Store& store) {
-  const auto has_any = [](const std::vector<fs::path>& folders) {
-    return std::ranges::any_of(
-        folders, [](const fs::path& folder) { return newest_if_readable(folder).has_value(); });
-  };
+constexpr const char* advice_on_subfolder =
+    "To go on from those, give the Checkpoints the option subfolder: \".\" for the first, "
+    "\"checkpoints-2\" for the second";
+
+std::string advice_on_other_folders(const Store& store) {
   if (store.options.name.empty()) {
-    if (!has_any(folders_of_named(store.whole_directory))) return "";
+    if (std::ranges::none_of(folders_of_named(store.whole_directory), has_work)) return "";
     return ". Its folders commit-of-NAME count only for a Checkpoints with a name";
   }
-  if (!store.options.subfolder.empty() || !has_any(folders_of_unnamed(store.whole_directory)))
+  if (!store.options.subfolder.empty() ||
+      std::ranges::none_of(folders_of_unnamed(store.whole_directory), has_work))
     return "";
-  return ". It also has commits that were made without a name. To go on from those, give the "
-         "Checkpoints the option subfolder: \".\" for the first, \"checkpoints-2\" for the second";
+  return concat(". It also has commits that were made without a name. ", advice_on_subfolder);
+}
+
+/// Once the directory has commits with names, its user has moved on from those without.
+void require_no_overlooked_commit(const Store& store) {
+  const auto has_work_of_nobody = [](const fs::path& folder) {
+    return has_work(folder) && Directory{folder}.newest().value_or(WrittenCommit{}).name.empty();
+  };
+  if (!store.options.subfolder.empty() || Directory{store.options.directory}.newest() ||
+      std::ranges::none_of(folders_of_unnamed(store.whole_directory), has_work_of_nobody) ||
+      std::ranges::any_of(folders_of_named(store.whole_directory), has_work))
+    return;
+  throw MisuseError(concat(store.whole_directory.string(), " has no commit of the name ",
+                           store.options.name, ", but commits that were made without a name. ",
+                           advice_on_subfolder,
+                           ". To start afresh, remove them or give another directory"));
+}
+
+/// The other folders may be those of stages that the program has yet to make, or of other work.
+void require_a_known_name(const Store& store) {
+  if (!store.options.subfolder.empty()) return;
+  for (const auto& [number, name] : names_of_unused_checkpoints()) {
+    if (has_work(store.whole_directory / folder_of_named(name))) return;
+  }
+  std::string names;
+  for (const fs::path& folder : folders_of_named(store.whole_directory))
+    names += concat(names.empty() ? "" : ", ", folder.filename().string());
+  throw MisuseError(concat("the job is to resume, but ", store.whole_directory.string(),
+                           " has no commit of the name ", store.options.name, ", only ", names,
+                           ". Check the name. If it may have no commit yet, give --resume=any"));
 }
 
 }  // namespace
@@ -106,14 +147,19 @@ void require_told_to_resume(const Store& store) {
 }
 
 void require_demanded_phases(const Store& store) {
-  const std::uint64_t demand = store.options.resume.value_or(Resume::never()).least_phases();
-  if (demand == 0) return;
+  const Resume resume = store.options.resume.value_or(Resume::never());
+  if (!resume.goes_on()) return;
+  const std::uint64_t demand = resume.least_phases();
+  if (demand == 0) return require_no_overlooked_commit(store);
   Work work;
   work.add(Directory{store.options.directory}.newest());
   if (work.meets(demand)) return;
+  const bool has_own_work = work.has_any;
   for (const fs::path& folder : folders_of_other_stages(store)) {
     work.add(newest_if_readable(folder));
-    if (work.meets(demand)) return;
+    if (!work.meets(demand)) continue;
+    if (!has_own_work) require_a_known_name(store);
+    return;
   }
   throw MisuseError(concat("the job is to resume from at least ", demand, " phase(s), but ",
                            store.whole_directory.string(), " has ", work.phases,

@@ -14,7 +14,8 @@ void require_told_to_resume(const Store& store, const WrittenCommit& written);
 /// For a Store that an earlier job of this process has restored, and so has its state in memory.
 void require_told_to_resume(const Store& store);
 
-/// The directory as a whole must have the phases that Resume::at_least() demands.
+/// The directory as a whole must have the phases that Resume::at_least() demands, and some under a
+/// name of this job's. Resume::any() must not pass over commits that only lack the name.
 void require_demanded_phases(const Store& store);
 
 }  // namespace relay::state

@@ -23,8 +23,20 @@ std::vector<SliceRange> ranges_of(std::span<const std::uint64_t> made_by_place) 
   const auto [fewest, most] = std::ranges::minmax(made_by_place);
   std::vector<SliceRange> made;
   append(made, {0, fewest * places});
-  for (std::uint64_t index = fewest * places; index < most * places; ++index) {
-    if (index / places < made_by_place[index % places]) append(made, {index, index + 1});
+  std::vector<SliceRange> in_round;
+  std::uint64_t next_change = fewest;
+  for (std::uint64_t round = fewest; round < most; ++round) {
+    if (round == next_change) {
+      in_round.clear();
+      next_change = most;
+      for (std::uint64_t place = 0; place < places; ++place) {
+        if (made_by_place[place] <= round) continue;
+        append(in_round, {place, place + 1});
+        next_change = std::min(next_change, made_by_place[place]);
+      }
+    }
+    for (const auto& [first, end] : in_round)
+      append(made, {round * places + first, round * places + end});
   }
   return made;
 }
@@ -54,13 +66,10 @@ std::uint64_t HalfDone::slices_left() const {
   return left;
 }
 
-std::uint64_t HalfDone::slice_left_at(std::uint64_t index) const {
-  std::uint64_t slice = index;
-  for (const SliceRange& range : finished) {
-    if (range.first > slice) break;
-    slice += range.end - range.first;
-  }
-  return slice;
+std::uint64_t SlicesLeft::at(std::uint64_t index) {
+  for (; !ahead_.empty() && ahead_.front().first <= index + skipped_; ahead_ = ahead_.subspan(1))
+    skipped_ += ahead_.front().end - ahead_.front().first;
+  return index + skipped_;
 }
 
 void HalfDone::add_finished(std::span<const std::uint64_t> made_by_place) {

@@ -92,8 +92,6 @@ struct HalfDone {
   /// What `tally` must be.
   std::uint64_t tally_of_finished() const;
   std::uint64_t slices_left() const;
-  /// Of the slices that are left, the one that has that many before it.
-  std::uint64_t slice_left_at(std::uint64_t index) const;
   /// Those that are left are dealt out in turn, so the process at place p of n makes those at p,
   /// p + n and so on. This notes that each has made so many of its own.
   void add_finished(std::span<const std::uint64_t> made_by_place);
@@ -101,6 +99,19 @@ struct HalfDone {
   HalfDone only_those_beyond(const HalfDone& earlier) const;
   /// Whether the ranges are as described above.
   bool is_sound() const;
+};
+
+/// Walks the slices that are not finished. The HalfDone must not change meanwhile.
+class SlicesLeft {
+ public:
+  explicit SlicesLeft(const HalfDone& half_done) : ahead_(half_done.finished) {}
+
+  /// The one that has that many before it. No index may be below an earlier one.
+  std::uint64_t at(std::uint64_t index);
+
+ private:
+  std::span<const SliceRange> ahead_;
+  std::uint64_t skipped_ = 0;
 };
 
 }  // namespace relay::state

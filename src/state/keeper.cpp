@@ -134,15 +134,18 @@ void Keeper::undo_what_was_repeated(const Call& call, bool is_first_call) {
             call.end - 1, ", since the last commit has those of an earlier attempt. To skip them, ",
             "test phase() first");
   }
-  if (!call.is_resumable) return restore_containers();
+  if (!call.is_resumable) return restore_containers({});
   changes.of_containers > 0 ? restore() : contents_->values().load(detail::Reader{last.values});
 }
 
-void Keeper::restore_containers() {
+void Keeper::restore_containers(const PartCopies& spared) {
   Bytes values;
   contents_->values().save(values);
   restore();
   contents_->values().load(detail::Reader{values});
+  job_.show_life_during([&] {
+    for (const auto& [container, copy] : spared) copy.put_back(job_.rank(), job_.size());
+  });
 }
 
 bool Keeper::has_own_containers_changed(bool looks_for_writes) {
@@ -168,17 +171,19 @@ Keeper::Changes Keeper::find_changes(bool looks_for_writes) {
 
 void Keeper::run_feed(const detail::Feed& feed) {
   contents_->require_unchanged();
-  std::optional<SliceLog::WitnessVerdict> verdict;
+  std::optional<bool> is_witness_alike;
   while (true) {
     try {
       open_parts();
-      SliceLog slices{*store_, exchange_, *contents_, *committer_, feed, verdict};
+      SliceLog slices{*store_, exchange_, *contents_, *committer_, feed, is_witness_alike};
       Resumer resumer{job_,        *store_,   exchange_,        *contents_,
                       *committer_, forecast_, is_notice_stale_, slices};
       resumer.run(last_cost_, [this] { commit_phase(call_); });
       break;
     } catch (const SliceLog::WitnessVerdict& found) {
-      verdict = found;
+      is_witness_alike = found.is_alike;
+      restore_containers(found.starts);
+      for (const auto& [container, copy] : found.starts) committer_->note_added(container);
     } catch (const Snapshotter::ReplayDiffers&) {
       if (job_.rank() == 0) {
         os::log(os::LogLevel::warn,
@@ -186,8 +191,8 @@ void Keeper::run_feed(const detail::Feed& feed) {
                 "goes back to its last commit");
       }
       store_->has_failed_replay = true;
+      restore_containers({});
     }
-    restore_containers();
   }
   follow_commit();
 }

@@ -9,6 +9,7 @@
 #include "relay/updates/updates.hpp"
 #include "state/commit_forecast.hpp"
 #include "state/exchange.hpp"
+#include "state/part_copy.hpp"
 #include "state/step_times.hpp"
 #include "state/store.hpp"
 
@@ -58,7 +59,7 @@ class Keeper {
   void close_half_of_phase();
   void open_parts();
   /// The values keep what the program has done to them since the restore.
-  void restore_containers();
+  void restore_containers(const PartCopies& spared);
   /// By how many processes have found any.
   struct Changes {
     std::uint64_t of_containers = 0;

@@ -13,9 +13,16 @@ bool is_same_container(const LaterContainer& one, const LaterContainer& other) {
   return one.description == other.description && one.label == other.label;
 }
 
-void require_same(const LaterContainer& saved, const LaterContainer& made) {
+bool has_gained_name(const LaterContainer& saved, const LaterContainer& made) {
+  return saved.description == made.description && saved.given_name.empty() &&
+         (saved.label == 0 || !made.given_name.empty());
+}
+
+/// `is_known` if the commit has such a container in any place.
+void require_same(const LaterContainer& saved, const LaterContainer& made, bool is_known) {
   const bool has_other_operation = !detail::may_follow_operation(saved.operation, made.operation);
-  if (is_same_container(saved, made) && !has_other_operation) return;
+  const bool is_same = is_known ? is_same_container(saved, made) : has_gained_name(saved, made);
+  if (is_same && !has_other_operation) return;
   const std::string difference = saved.description != made.description ? made.description
                                  : has_other_operation ? "one with another operation"
                                                        : "one with another name or label";
@@ -87,7 +94,8 @@ std::size_t LaterContainers::add(std::size_t number, const detail::KeptPart& par
   }
   if (made_ == slots_.size()) slots_.push_back({.record = record});
   Slot& slot = slots_[made_];
-  require_same(slot.record, record);
+  const auto is_like = [&](const Slot& any) { return is_same_container(any.record, record); };
+  require_same(slot.record, record, std::ranges::any_of(slots_, is_like));
   slot = {record, &part, number, slot.awaits_filling,
           !slot.awaits_filling && part.plain_bytes() > 0};
   slot.record.is_restored = slot.awaits_filling;

@@ -7,6 +7,7 @@
 #include <system_error>
 #include <utility>
 
+#include "os/clock.hpp"
 #include "os/environment.hpp"
 #include "os/numbers.hpp"
 #include "os/text.hpp"
@@ -18,21 +19,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// No two names have one folder. One that is too long for that goes by its checksum.
-std::string folder_of(std::string_view name) {
-  std::string folder{Directory::prefix_of_named};
-  for (const char letter : name) {
-    if (letter == '\0') throw MisuseError("the name of a Checkpoints can't have a zero byte");
-    folder += letter == '/' ? "%2F" : letter == '%' ? "%25" : std::string{letter};
-  }
-  if (folder.size() <= NAME_MAX) return folder;
-  return concat(Directory::prefix_of_named, "%%", checksum_of(name));
-}
-
 fs::path own_folder(const fs::path& directory, const CheckpointOptions& options) {
   if (options.subfolder == ".") return directory;
   if (!options.subfolder.empty()) return directory / options.subfolder;
-  return options.name.empty() ? directory : directory / folder_of(options.name);
+  return options.name.empty() ? directory : directory / folder_of_named(options.name);
 }
 
 std::optional<std::chrono::milliseconds> time_from_environment(const char* name) {
@@ -80,6 +70,16 @@ void require_sense(const CheckpointOptions& options, const Resume& resume) {
 
 }  // namespace
 
+std::string folder_of_named(std::string_view name) {
+  std::string folder{Directory::prefix_of_named};
+  for (const char letter : name) {
+    if (letter == '\0') throw MisuseError("the name of a Checkpoints can't have a zero byte");
+    folder += letter == '/' ? "%2F" : letter == '%' ? "%25" : std::string{letter};
+  }
+  if (folder.size() <= NAME_MAX) return folder;
+  return concat(Directory::prefix_of_named, "%%", checksum_of(name));
+}
+
 bool is_subfolder_of_unnamed(std::string_view name) {
   constexpr std::string_view prefix = "checkpoints-";
   return name.starts_with(prefix) && os::parse_number<unsigned>(name.substr(prefix.size())) > 1U;
@@ -97,6 +97,8 @@ void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions optio
   if (store->has_launch_directory) options.directory = *of_launcher;
   if (!options.resume) options.resume = resume_from_environment();
   require_sense(options, *options.resume);
+  if (auto& interval = options.commit_interval)
+    interval = std::chrono::floor<std::chrono::milliseconds>(bounded(*interval));
   if (!options.directory.empty()) {
     // The program may change its working directory.
     std::error_code error;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "state/store.hpp"
@@ -20,5 +21,8 @@ void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions optio
 
 /// In such a one, earlier releases kept the commits of a program's second or later Checkpoints.
 bool is_subfolder_of_unnamed(std::string_view name);
+
+/// No two names have one folder. One that is too long for that goes by its checksum.
+std::string folder_of_named(std::string_view name);
 
 }  // namespace relay::state

@@ -70,12 +70,6 @@ void take_first_values(RestorePlan& plan, const StoreSummary& store) {
       first != store.commits.end() ? first->second.manifest : plan.choice.first_state;
 }
 
-/// In runs, so that a file has few readers. Containers differ in size, so each is shared out.
-std::size_t choose_reader(const Manifest& manifest, ShardId shard, std::size_t readers) {
-  const std::size_t place = manifest.origin_of(shard) * shards_per_part + shard % shards_per_part;
-  return place * readers / (manifest.ranks * shards_per_part);
-}
-
 /// Returns what last_seen() does, if any of the commit is in memory.
 const CommitSummary* take_from_disk(RestorePlan& plan, std::span<const Inventory> by_rank,
                                     const StoreSummary& store) {
@@ -119,6 +113,11 @@ void take_from_memory(RestorePlan::Choice& choice, const CommitSummary& commit,
 }
 
 }  // namespace
+
+std::size_t spread_shard(const Manifest& manifest, ShardId shard, std::size_t takers) {
+  const std::size_t place = manifest.origin_of(shard) * shards_per_part + shard % shards_per_part;
+  return place * takers / (manifest.ranks * shards_per_part);
+}
 
 RestorePlan plan_restore(std::span<const Inventory> by_rank, const StoreSummary& store,
                          const std::optional<Directory>& directory, const Circumstances& job) {
@@ -168,7 +167,7 @@ std::vector<std::vector<Reading>> plan_readings(const WrittenCommit& commit,
                                                 std::span<const ShardsAtHand> by_rank) {
   std::vector<Rank> readers(commit.extents.size());
   for (ShardId shard = 0; shard < readers.size(); ++shard)
-    readers[shard] = static_cast<Rank>(choose_reader(commit.manifest, shard, by_rank.size()));
+    readers[shard] = static_cast<Rank>(spread_shard(commit.manifest, shard, by_rank.size()));
   for (Rank rank = 0; rank < std::ssize(by_rank); ++rank) {
     for (const ShardId shard : by_rank[rank].dealt) readers.at(shard) = rank;
   }

@@ -109,4 +109,8 @@ struct ShardsAtHand {
 std::vector<std::vector<Reading>> plan_readings(const WrittenCommit& commit,
                                                 std::span<const ShardsAtHand> by_rank);
 
+/// Which of so many takes that shard. They get runs, so that a file has few readers. Containers
+/// differ in size, so each is shared out.
+std::size_t spread_shard(const Manifest& manifest, ShardId shard, std::size_t takers);
+
 }  // namespace relay::state

@@ -32,7 +32,8 @@ void RestoredShards::deal(Exchange& exchange, Store& store, Parts parts, std::ve
   dealer.deal_out(exchange, std::nullopt);
 }
 
-/// All shards of one origin go to one process, so that each chain has its own keys, as ever.
+/// A reader applies changes to the pieces of the same process, so all shards of one origin stay
+/// together if they are of a chain with changes.
 std::map<std::size_t, std::vector<CarriedPiece>> RestoredShards::carry(
     Exchange& exchange, const Filter& is_wanted) const {
   const Manifest& manifest = choice_.manifest;
@@ -48,9 +49,14 @@ std::map<std::size_t, std::vector<CarriedPiece>> RestoredShards::carry(
 
   std::vector<Message> messages;
   for (const Dealer::Task& task : tasks_) {
-    if (!link_by_piece.contains(manifest.piece_of(task.shard))) continue;
-    const std::int64_t origin = manifest.origin_of(task.shard);
-    const auto carrier = static_cast<Rank>(origin * exchange.job().size() / manifest.ranks);
+    const auto link = link_by_piece.find(manifest.piece_of(task.shard));
+    if (link == link_by_piece.end()) continue;
+    const std::vector<CarriedPiece>& chain = chains.at(manifest.container_of(task.shard));
+    const std::size_t next = link->second + 1;
+    const bool is_alone = chain[link->second].piece.depth == 0 &&
+                          (next == chain.size() || chain[next].piece.depth == 0);
+    const ShardId leader = is_alone ? task.shard : task.shard - task.shard % shards_per_part;
+    const auto carrier = static_cast<Rank>(spread_shard(manifest, leader, exchange.job().size()));
     messages.push_back({carrier, task.shard, task.bytes->view()});
   }
   exchange.begin(Exchange::large_cell_bytes, [&](Rank /*from*/, ShardId id, const Bytes& shard) {

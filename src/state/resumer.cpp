@@ -177,8 +177,9 @@ StopReport Keeper::Resumer::make_slices(const CommitPace& pace) {
     watch.emplace(exchange_, contents_.updates().each_turn_, pace, left / places, may_commit_);
   // Slice 0 begins alike however the input is cut, so the witness is the last of the first round.
   const bool makes_witness = watch && may_commit_ && slices_.wants_witness() && first + 1 == places;
+  SlicesLeft unfinished{half_done_};
   while (report.made < share && !job_.failure()) {
-    const std::uint64_t next = half_done_.slice_left_at(first + report.made * places);
+    const std::uint64_t next = unfinished.at(first + report.made * places);
     if (makes_witness && report.witness.updates == 0) {
       report.witness = slices_.make_as_witness(next);
     } else {

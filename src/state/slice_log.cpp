@@ -4,7 +4,6 @@
 #include "os/broken_invariant.hpp"
 #include "os/log.hpp"
 #include "os/text.hpp"
-#include "relay/updates/detail/witness.hpp"
 
 namespace relay::state {
 namespace {
@@ -16,14 +15,14 @@ constexpr std::uint64_t bit_of_values = std::uint64_t{1} << 63;
 
 Keeper::SliceLog::SliceLog(Store& store, Exchange& exchange, Contents& contents,
                            Committer& committer, const detail::Feed& feed,
-                           std::optional<WitnessVerdict> verdict)
+                           std::optional<bool> is_witness_alike)
     : store_(store),
       exchange_(exchange),
       contents_(contents),
       committer_(committer),
       uncounted_feed_(feed),
       feed_(feed),
-      verdict_(verdict),
+      is_witness_alike_(is_witness_alike),
       half_done_{.slices = feed.slices, .has_start = !committed().lacks_start()} {
   feed_.make_slice = [this](std::uint64_t slice, std::span<const detail::Skips> attempts) {
     uncounted_feed_.make_slice(slice, attempts);
@@ -79,7 +78,7 @@ const char* Keeper::SliceLog::difference_from_commit(const Standing& first) cons
   if (committed().setting != first.setting)
     return "the State has other values or containers at the call";
   if (first.forbids_commits) return "a container has changed before the call";
-  if (verdict_ && !verdict_->is_alike) return "one of them gives other updates now";
+  if (is_witness_alike_ == false) return "one of them gives other updates now";
   return nullptr;
 }
 
@@ -93,7 +92,7 @@ void Keeper::SliceLog::take_up_slices(const Standing& first) {
     return os::log(os::LogLevel::warn, "run_resumable starts phase ", committer_.phases(),
                    " again, without its committed slices, since ", difference);
   }
-  if (!verdict_) check_witness(committed().witness);
+  if (!is_witness_alike_.has_value()) check_witness(committed().witness);
   JobAccess{exchange_.job()}.show_life_during([this] { contents_.take_in_slices(exchange_); });
   go_on_from_commit();
 }
@@ -114,19 +113,26 @@ void Keeper::SliceLog::note_stop(const Standing& standing) {
       " are not the ", half_done_.slices - half_done_.slices_left(), " that count as finished"));
 }
 
+/// What a combiner lets go depends on all that it holds, so it holds only this slice's updates.
 WitnessSlice Keeper::SliceLog::watch(const detail::Feed& feed, std::uint64_t slice,
-                                     bool drops_updates) {
+                                     detail::Witness& witness) {
   Updates& updates = contents_.updates();
-  detail::Witness witness{.drops_updates = drops_updates};
+  updates.release_combiners();
   updates.set_witness(&witness);
   try {
     feed.make_slice(slice, {});
+    updates.release_combiners();
   } catch (...) {
     updates.set_witness(nullptr);
     throw;
   }
   updates.set_witness(nullptr);
   return {slice, witness.updates, witness.digest};
+}
+
+WitnessSlice Keeper::SliceLog::make_as_witness(std::uint64_t slice) {
+  detail::Witness witness;
+  return watch(feed_, slice, witness);
 }
 
 std::uint64_t Keeper::SliceLog::count_updates_sent() const {
@@ -139,16 +145,25 @@ std::uint64_t Keeper::SliceLog::count_updates_sent() const {
 /// The updates of thread handles and of update_here() pass no witness, and so are not dropped.
 void Keeper::SliceLog::check_witness(const WitnessSlice& witness) {
   if (witness.updates == 0) return;
+  PartCopies starts;
+  JobAccess{exchange_.job()}.show_life_during([&] {
+    for (const std::size_t container : contents_.containers()) {
+      if (contents_.later().is_new_in_phase(container))
+        starts.emplace(container, *contents_.parts()[container]);
+    }
+  });
   const std::uint64_t sent_before = count_updates_sent();
-  const bool differs = exchange_.job().rank() == 0 &&
-                       watch(uncounted_feed_, witness.slice, /*drops_updates=*/true) != witness;
+  detail::Witness again{.drops_updates = true};
+  const bool differs =
+      exchange_.job().rank() == 0 && watch(uncounted_feed_, witness.slice, again) != witness;
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
   struct {
     std::uint64_t differences;
     std::uint64_t sent;
-  } sums{differs ? 1U : 0U, count_updates_sent() - sent_before};
+  } sums{differs ? 1U : 0U, count_updates_sent() - sent_before + (again.has_passed_mail ? 1 : 0)};
   exchange_.add_up_words(std::as_writable_bytes(std::span{&sums, 1}));
-  if (sums.differences > 0 || sums.sent > 0) throw WitnessVerdict{sums.differences == 0};
+  if (sums.differences > 0 || sums.sent > 0)
+    throw WitnessVerdict{sums.differences == 0, std::move(starts)};
 }
 
 }  // namespace relay::state

@@ -5,7 +5,9 @@
 #include <cstdint>
 #include <optional>
 
+#include "relay/updates/detail/witness.hpp"
 #include "state/committer.hpp"
+#include "state/part_copy.hpp"
 #include "state/stop_reports.hpp"
 
 namespace relay::state {
@@ -17,13 +19,15 @@ class Keeper::SliceLog {
       "slices";
 
   /// Thrown in all processes if the witness slice may have changed the containers. They must be
-  /// restored, and the next SliceLog be given this.
+  /// restored, and the next SliceLog be told whether it was alike.
   struct WitnessVerdict {
     bool is_alike = false;
+    /// Of those that are new in the phase, and so have no start in the commit.
+    PartCopies starts;
   };
 
   SliceLog(Store& store, Exchange& exchange, Contents& contents, Committer& committer,
-           const detail::Feed& feed, std::optional<WitnessVerdict> verdict);
+           const detail::Feed& feed, std::optional<bool> is_witness_alike);
   SliceLog(const SliceLog&) = delete;
   SliceLog& operator=(const SliceLog&) = delete;
 
@@ -44,7 +48,7 @@ class Keeper::SliceLog {
   void note_stop(const Standing& standing);
 
   bool wants_witness() const { return half_done_.has_start && half_done_.witness.updates == 0; }
-  WitnessSlice make_as_witness(std::uint64_t slice) { return watch(feed_, slice, false); }
+  WitnessSlice make_as_witness(std::uint64_t slice);
   /// All call it, and one makes that slice again without its updates. Throws WitnessVerdict unless
   /// it is alike and has left no trace.
   void check_witness(const WitnessSlice& witness);
@@ -56,7 +60,7 @@ class Keeper::SliceLog {
   std::uint64_t find_earlier_changes();
   /// Null if there is none.
   const char* difference_from_commit(const Standing& first) const;
-  WitnessSlice watch(const detail::Feed& feed, std::uint64_t slice, bool drops_updates);
+  WitnessSlice watch(const detail::Feed& feed, std::uint64_t slice, detail::Witness& witness);
   std::uint64_t count_updates_sent() const;
 
   Store& store_;
@@ -65,7 +69,7 @@ class Keeper::SliceLog {
   Committer& committer_;
   const detail::Feed& uncounted_feed_;
   detail::Feed feed_;
-  std::optional<WitnessVerdict> verdict_;
+  std::optional<bool> is_witness_alike_;
   HalfDone half_done_;
   /// This process's share of HalfDone::tally.
   std::uint64_t tally_ = 0;

@@ -213,8 +213,9 @@ void Keeper::Snapshotter::make_again(const HalfDone& committed, const HalfDone& 
   const HalfDone rest = saved.only_those_beyond(committed);
   const std::span<const Rank> makers = contents_.makers();
   std::uint64_t index = std::ranges::find(makers, job_.rank()) - makers.begin();
-  for (; index < rest.slices_left() && !job_.failure(); index += makers.size())
-    feed_.make_slice(rest.slice_left_at(index), {&skips, 1});
+  const std::uint64_t left = rest.slices_left();
+  for (SlicesLeft unfinished{rest}; index < left && !job_.failure(); index += makers.size())
+    feed_.make_slice(unfinished.at(index), {&skips, 1});
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
 }
 

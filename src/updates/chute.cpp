@@ -330,7 +330,9 @@ void Chute::set_clearance(Clearance clearance) {
 }
 
 bool Chute::does_witness_drop() const {
-  return updates_.witness_->drops_updates;
+  Witness& witness = *updates_.witness_;
+  witness.has_passed_mail |= is_mailbox();
+  return witness.drops_updates && !is_mailbox();
 }
 
 void Chute::show_to_witness(const std::function<std::uint64_t()>& digest) {

@@ -513,7 +513,21 @@ class EarlierJobs(CaseTest):
         self.assert_refused("has 0.*only for a Checkpoints with a name", 2, RELAY_RESUME="1")
         self.assertEqual(self.stages(2, "a", "b", "c", RELAY_RESUME="4"),
                          ["restored 2", "restored 2", "restored 0"])
-        self.assertEqual(self.stages(2, "d", RELAY_RESUME="6"), ["restored 0"])
+        self.assertEqual(self.stages(2, "d", "c", RELAY_RESUME="6"), ["restored 0", "restored 2"])
+        self.assertEqual(self.stages(2, "a", "e", how="in-turn", RELAY_RESUME="8"),
+                         ["restored 2", "restored 0"])
+
+    def test_but_only_for_a_job_that_has_one_of_their_names(self):
+        self.stages(3, "sample-7")
+        (self.directory / "commit-of-sample-7.tar").touch()
+        self.assert_refused("no commit of the name Sample-7, only commit-of-sample-7. Check", 4,
+                            "Sample-7", RELAY_RESUME="3")
+
+    def test_any_does_not_pass_over_a_commit_that_only_lacks_the_name(self):
+        self.stages(3)
+        self.assert_refused("without a name.*subfolder", 4, "a", RELAY_RESUME="any")
+        self.assertEqual(self.stages(4, "a:.", RELAY_RESUME="any"), ["restored 3"])
+        self.assertEqual(self.stages(1, "b", RELAY_RESUME="any"), ["restored 0"])
 
     def test_any_takes_what_is_there_and_needs_a_name(self):
         self.assertEqual(self.stages(1, "a", RELAY_RESUME="any"), ["restored 0"])
@@ -621,6 +635,12 @@ class LaterContainers(CaseTest):
         self.until(4)
         self.assertEqual(self.until(5, 2, "first-only"), [])
         self.assertEqual(self.until(6, 4), [f"sum {self.LISTED + 30}"])
+
+    def test_a_job_that_resumes_may_give_one_a_name_but_no_other_after_that(self):
+        self.until(4)
+        self.assertEqual(self.until(5, 2, "named-first"), [f"sum {self.LISTED + 30}"])
+        self.assert_all_fail(self.until(6, 2, "named-second"), 2, "misuse: .*another name")
+        self.assertEqual(self.until(6, 2, "named-first"), [f"sum {self.LISTED + 60}"])
 
     def test_another_container_in_the_place_of_one_is_refused(self):
         self.until(3)

@@ -52,6 +52,17 @@ class SeesTheStart(HalfTest):
         self.assert_goes_on("repeated until", 11)
         self.assert_goes_on("between", 2 * SLICES + 1)
 
+    def test_a_larger_job_shares_out_what_it_carries_along(self):
+        flags = ["--checkpoint-dir", temporary_folder(self) / "saved"]
+        self.tell("spread", processes=1, flags=flags, LOSSES=1)
+        self.assert_gives("spread", 0, processes=8, flags=[*flags, "--resume"], RELAY_COPIES=0,
+                          most_made=SLICES - 10)
+
+    def test_the_longest_interval_commits_no_slice(self):
+        self.assert_gives("salt same", 100, LOSSES=1, ENDLESS_INTERVAL=1)
+        log = self.tell("salt same", ENDLESS_INTERVAL=1, RELAY_LOG="info").stderr
+        self.assertNotIn("saves a commit", log)
+
     def test_a_change_that_changes_nothing_at_the_start(self):
         self.assert_gives("beside before", SLICES, LOSSES=2, most_made=SLICES // 2)
 
@@ -92,6 +103,16 @@ class Witness(HalfTest):
     def test_others_go_on_and_the_witness_counts_once(self):
         for way in self.WAYS:
             self.assert_goes_on(f"witnessed {way}", 50 * SLICES)
+
+    def test_so_do_slices_that_wait_for_an_answer_or_have_a_combiner(self):
+        for way in ["asked", "own"]:
+            self.assert_gives(f"witnessed {way}", 50 * SLICES, LOSSES=1, most_made=SLICES - 10)
+        self.assertIn("gives other updates now", self.tell("witnessed own-by-size", LOSSES=1).stderr)
+
+    def test_a_container_that_is_new_in_the_phase_keeps_nothing_of_it(self):
+        for variant in ["by-size", "alike"]:
+            self.assert_gives(f"witnessed-later {variant}", 1000 + 2 * SLICES, LOSSES=1,
+                              most_made=SLICES + 1)
 
     def test_a_calm_run_makes_no_slice_twice(self):
         self.assert_gives("witnessed map", 50 * SLICES, most_made=SLICES)

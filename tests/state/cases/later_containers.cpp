@@ -43,7 +43,8 @@ Status run_stages_until(relay::Job& job, relay::Checkpoints& checkpoints, Word e
   if (quirk == "first-only") return state.run(end, [](Word /*phase*/) {});
 
   std::optional<relay::KeyedLists<Word, Word>> lists;
-  if (quirk != "no-lists") lists.emplace(updates);
+  if (quirk != "no-lists")
+    lists.emplace(updates, relay::UpdateOptions{.name = quirk.starts_with("named") ? quirk : ""});
   if (quirk != "untold" && state.keep_new_containers() == Status::failed) return Status::failed;
   const auto append = [&] {
     counts.local().for_each([&](Word key, Word value) { lists->append(key % 7, value); });

@@ -13,6 +13,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "../../support/call_closure.hpp"
@@ -107,14 +108,23 @@ class Attempt {
     relay::HashMap<Word, Word, relay::Combining<relay::Add>> combined{updates_,
                                                                       {.name = "combined"}};
     relay::Mailbox<Word> mail{updates_, [&](Word key, relay::Rank) { counts.add(key, 1); }};
+    relay::Combiner<Word, Word> own{updates_, [&](Word key, Word sum) { counts.add(key, sum); }};
+    bool is_answered = false;
+    relay::Mailbox<char> answers{updates_, [&](char, relay::Rank) { is_answered = true; }};
+    relay::Mailbox<int> questions{updates_, [&](int, relay::Rank from) { answers.send(from, 0); }};
     relay::State state{checkpoints_, updates_};
     const Word shift = variant_.ends_with("by-size") ? job_.size() * 500 : 0;
     resume(state, 0, [&](Word slice) {
+      if (variant_.starts_with("asked")) {
+        questions.send(0, 0);
+        while (!std::exchange(is_answered, false) && !updates_.failure()) updates_.serve();
+      }
       relay::ThreadHandle handle{counts};
       for (Word place = 0; place < 50; ++place) {
         const Word key = (slice * 50 + place + shift) % (50 * slices);
         if (variant_.starts_with("array")) array.add(key, 1);
-        if (variant_.starts_with("map")) counts.add(key, 1);
+        if (variant_.starts_with("map") || variant_.starts_with("asked")) counts.add(key, 1);
+        if (variant_.starts_with("own") && !own.absorb(key, 1)) counts.add(key, 1);
         if (variant_.starts_with("combined")) combined.add(key, 1);
         if (variant_.starts_with("mail")) mail.send(counts.owner(key), key);
         if (variant_.starts_with("handle")) place == 0 ? counts.add(key, 1) : handle.add(key, 1);
@@ -126,6 +136,22 @@ class Attempt {
     counts.local().for_each(count);
     combined.local().for_each(count);
     report(sum(once));
+  }
+
+  /// Updates of a thread handle pass the witness, into containers that the commit has no start of.
+  void witnessed_later() {
+    relay::State state{checkpoints_, updates_};
+    require(state.restore());
+    relay::Array<Word> array{updates_, 1};
+    Map counts{updates_};
+    if (job_.rank() == 0) counts.add(7, 1000);
+    require(state.keep_new_containers());
+    const Word shift = variant_ == "by-size" ? job_.size() : 0;
+    resume(state, 0, [&](Word slice) {
+      counts.add(slice + shift, 1);
+      relay::ThreadHandle{array}.add(0, 1);
+    });
+    report(total(array.local()) + total(counts.local()));
   }
 
   /// One later container is read and destroyed before the call, and the next is made.
@@ -299,6 +325,20 @@ class Attempt {
     report(total(table.local()));
   }
 
+  /// The result is how many processes hold over twice the mean after the restore.
+  void spread() {
+    relay::Array<Word> table{updates_, 1000 * keys};
+    relay::State state{checkpoints_, updates_};
+    require(state.restore());
+    const Word held = checkpoints_.held_bytes();
+    const Word mean = sum(held) / job_.size();
+    const Word excess = sum(held > 2 * mean ? 1 : 0);
+    resume(state, 0, [&](Word slice) {
+      for (Word key = 0; key < 1000 * keys; ++key) table.add(key, (key * slice + 1) * 0x9e3779b97f);
+    });
+    report(excess);
+  }
+
   void flaw() {
     FlawedMap counts{updates_};
     relay::detail::KeptPart& kept = counts.kept_part();
@@ -369,6 +409,8 @@ int run(relay::Job& job, relay::Checkpoints& checkpoints, const std::string& sto
       {"between", &Attempt::between},
       {"struck-off", &Attempt::struck_off},
       {"witnessed", &Attempt::witnessed},
+      {"witnessed-later", &Attempt::witnessed_later},
+      {"spread", &Attempt::spread},
       {"constant", &Attempt::constant},
       {"repeated", &Attempt::repeated}};
   const auto failure = job.run_with_recovery([&](relay::Job& survivors) {
@@ -392,7 +434,10 @@ int main(int argc, char** argv) {
   try {
     const std::string variant = argc > 2 ? argv[2] : "";
     relay::Job job = relay::Job::join({.may_run_alone = true});
-    relay::Checkpoints checkpoints;
+    relay::CheckpointOptions options;
+    if (number_in("ENDLESS_INTERVAL") != 0)
+      options.commit_interval = std::chrono::milliseconds::max();
+    relay::Checkpoints checkpoints{options};
     if (number_in("TWO_JOBS") == 0) return run(job, checkpoints, argv[1], variant);
     relay::Job second = relay::Job::join({.may_run_alone = true});
     relay::Checkpoints of_second;

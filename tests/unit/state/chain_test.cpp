@@ -76,5 +76,18 @@ TEST(Chain, GetsNoPieceIfNothingHasChangedAndHasNoneIfNothingIsLeft) {
   EXPECT_EQ(choose_addition({.kept_plain_bytes = 9}, 1), Addition::emptiness);
 }
 
+TEST(Chain, MayDoubleOnlyIfItsPartsAreUnderAMiB) {
+  const auto addition_to = [](std::uint64_t bytes) {
+    return choose_addition({.plain_bytes = bytes,
+                            .kept_plain_bytes = bytes,
+                            .first_plain_bytes = bytes,
+                            .first_stored_bytes = bytes,
+                            .changed_plain_bytes = bytes / 7},
+                           1);
+  };
+  EXPECT_EQ(addition_to(1'000'000), Addition::changes);
+  EXPECT_EQ(addition_to(2'400'000), Addition::whole);
+}
+
 }  // namespace
 }  // namespace relay::state

@@ -16,7 +16,9 @@ struct Witness {
   std::uint64_t updates = 0;
   /// Their order and their targets don't count.
   std::uint64_t digest = 0;
+  /// The items of mailboxes pass in any case, since the slice may wait for an answer.
   bool drops_updates = false;
+  bool has_passed_mail = false;
 };
 
 /// Of what has no padding.
