@@ -39,7 +39,7 @@
 namespace relay {
 
 /// The digits are the version of everything on the wire.
-inline constexpr std::string_view protocol_name = "RELAY028";
+inline constexpr std::string_view protocol_name = "RELAY029";
 
 /// About encryption, as one end sees it.
 enum class Disagreement : std::uint8_t { none, peer_has_no_key, only_peer_has_a_key, other_key };
