@@ -139,8 +139,9 @@ class Job {
   void interrupt(const std::string& message);
   /// For calls that differ between processes. That may cost only the hosts that have last joined.
   void report_mismatch(const std::string& message);
-  /// See RecoveryTracker for these five. The first takes RecoveryOptions::max_regroups.
-  std::optional<int> set_max_regroups(std::optional<int> max_regroups);
+  /// See RecoveryTracker for these five. The first takes RecoveryOptions::max_regroups, and what
+  /// tells this call of run_with_recovery() from those that are written elsewhere.
+  std::optional<int> set_max_regroups(std::optional<int> max_regroups, const std::string& site);
   void restore_max_regroups(std::optional<int> outer_limit);
   void note_secured(const state::Store& store);
   void note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined);
@@ -148,6 +149,8 @@ class Job {
   state::Custody& custody();
   /// Resets the count of regroups. All that stay in the job must call it alike.
   void note_progress();
+  /// For a run_with_recovery() whose first attempt was in that generation.
+  void note_call_done(bool is_outermost, int first_try_in);
   /// See Process::note_phases_left().
   void note_phases_left(bool are_any);
   /// The one in which this process came into the job.
@@ -164,8 +167,6 @@ class Job {
   std::uint64_t run_key() const;
   /// The claims on directories of commits that this process has heard of, in any generation.
   std::vector<std::uint64_t>& claims_heard();
-  /// For long work of Relay's own outside an epoch, which a pause limit must not take for a pause.
-  void show_life_during(const std::function<void()>& work);
   /// See detail::WorkFlag.
   std::atomic<bool>* work_flag() const;
 

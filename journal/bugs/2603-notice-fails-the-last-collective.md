@@ -5,7 +5,8 @@
 **How it shows.** A SIGTERM or a drain after `run_with_recovery` has returned fails the program's next collective, and so the job.
 The call fails everywhere with "has notice, and hands over before it leaves". Nobody regroups, and the commits in memory are gone.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`Drain::pursue_own_notice` raises the alarm although no process is in `run_with_recovery`. It should hold the alarm until that is entered again.
+**Cause.** The agent failed the generation for a hand-over, although nobody would regroup.
 
-**Case.** `tests/known_bugs/launcher/notice_fails_the_last_collective.sh`.
+**Fix.** It waits while its processes have returned from `run_with_recovery`, and have neither entered another, restored, committed nor regrouped since.
+
+**Test.** `state.drains.LastCommit`, `test_a_notice_after_the_last_recovery_fails_nothing`. **Cost:** a program that goes on after that call with a loop of its own around `regroup()`, and without a `State`, is not drained until it has regrouped once.

@@ -1,11 +1,11 @@
-# Bug 2637: a replacement still adds its first phase to the others' later one
+# Bug 2637: a replacement adds its first phase to the others' later one, in a loop around `regroup()`
 
 **Found by** a model that tested the last mends.
 
-**How it shows.** A replacement starts at the top of `main`. It can add an earlier phase to the others' present one, if the program has phases without a `State` outside `run_with_recovery`, or in a loop around `regroup()`. The answer is then wrong.
-One kill under `--restart` gave 90,300 for 120,000, with exit code 0.
+**How it shows.** A replacement starts at the top of `main`. A program without a `State` loops over samples, and calls `regroup()` itself. One kill under `--restart` gave 93,000 for 120,000, with exit code 0.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`RecoveryFlags::is_beyond_newcomers` counts only calls of `run_with_recovery`. It should count the epochs that were done outside the present attempt.
+**Mended** for a phase that precedes `run_with_recovery`: the newcomer [compares its place](../2701-a-newcomers-place.md), and drops out. The test is `python.test_recovery`, `test_one_that_begins_with_earlier_work_adds_none_of_it`.
+
+**Not mended** for the loop. A program whose every epoch is alike, or whose first tells newcomers what is next, makes the same calls and is right. To turn newcomers away after any epoch would take replacements from all that regroup by themselves.
 
 **Case.** `tests/known_bugs/launcher/replacement_mixes_phases.sh`.

@@ -53,11 +53,11 @@ JobHandle recover(const JobHandle& self, const RegroupOptions& regrouping,
 }
 
 /// The last turn, after a phase that has returned. It may yet count as failed.
-void note_done(JobHandle& self) {
+void note_done(JobHandle& self, bool is_outermost, int first_try_in) {
   self.session->call([&] {
     if (state::JobAccess{self.job}.has_seen_leavers_off())
       throw JobFailed{self.job.failure().value()};
-    static_cast<void>(self.job.run_with_recovery([](const Job&) { return Status::done; }));
+    state::JobAccess{self.job}.note_call_done(is_outermost, first_try_in);
   });
 }
 
@@ -122,8 +122,8 @@ void bind_job(py::module_& module) {
       .def("recover", recover)
       .def("note_done", note_done)
       .def("set_max_regroups",
-           [](JobHandle& self, std::optional<int> limit) {
-             return self.session->set_max_regroups(self.job, limit);
+           [](JobHandle& self, std::optional<int> limit, const std::string& site) {
+             return self.session->set_max_regroups(self.job, limit, site);
            })
       .def("restore_max_regroups",
            [](JobHandle& self, std::optional<int> limit, bool has_raised) {

@@ -156,10 +156,10 @@ class Session {
   static void clear_up();
 
   /// While Python runs the phase of its own run_with_recovery(). Returns what it was before.
-  std::optional<int> set_max_regroups(Job& job, std::optional<int> limit) {
+  std::optional<int> set_max_regroups(Job& job, std::optional<int> limit, const std::string& site) {
     return call([&] {
       abandonment_.note_raised(false);
-      return job.set_max_regroups(limit);
+      return job.set_max_regroups(limit, site);
     });
   }
   /// Undoes that. It is no call, since an exception may be on its way out of the script: it waits

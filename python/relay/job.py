@@ -128,13 +128,14 @@ class Job:
         after `max_regroups` regroups without progress, or if a regroup is refused.
         """
         options = _regroup_options(replacement_wait, allow_minority)
-        outer_limit = self._native.set_max_regroups(max_regroups)
+        first_try_in = self.generation
+        outer_limit = self._native.set_max_regroups(max_regroups, _site_of(phase))
         has_raised = True
         try:
             while True:
                 try:
                     result = phase(self)
-                    self._native.note_done()
+                    self._native.note_done(outer_limit is None, first_try_in)
                     has_raised = False
                     return result
                 except JobFailed:
@@ -156,6 +157,13 @@ class Job:
 
     def __repr__(self):
         return f"<relay.Job: rank {self.rank} of {self.size}, generation {self.generation}>"
+
+
+def _site_of(phase: object) -> str:
+    """Where the program has called run_with_recovery(), and where it has defined that phase."""
+    caller = sys._getframe(1).f_back
+    defined_at = getattr(getattr(phase, "__code__", None), "co_firstlineno", 0)
+    return ascii((caller and (caller.f_code.co_name, caller.f_lineno), defined_at))
 
 
 def _regroup_options(replacement_wait, allow_minority):

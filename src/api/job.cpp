@@ -111,11 +111,6 @@ std::vector<std::uint64_t>& Job::claims_heard() {
   return process_->claims_heard();
 }
 
-void Job::show_life_during(const std::function<void()>& work) {
-  const detail::OwnWork own;
-  work();
-}
-
 std::atomic<bool>* Job::work_flag() const {
   return process_->work_flag();
 }

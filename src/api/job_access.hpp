@@ -16,10 +16,12 @@ struct JobAccess {
   std::uint64_t kernel_of(Rank rank) const { return job.kernel_of(rank); }
   std::uint64_t run_key() const { return job.run_key(); }
   std::vector<std::uint64_t>& claims_heard() { return job.claims_heard(); }
-  void show_life_during(const std::function<void()>& work) { job.show_life_during(work); }
   bool lacks_quorum() const { return job.lacks_quorum(); }
   const std::atomic<bool>& halt_flag() const { return job.halt_flag(); }
   void note_phases_left(bool are_any) { job.note_phases_left(are_any); }
+  void note_call_done(bool is_outermost, int first_try_in) {
+    job.note_call_done(is_outermost, first_try_in);
+  }
   void note_hand_over(const std::vector<Rank>& leavers, bool has_any_declined) {
     job.note_hand_over(leavers, has_any_declined);
   }

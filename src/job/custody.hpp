@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "job/checkpoint_numbers.hpp"
+#include "job/program_place.hpp"
 
 namespace relay::state {
 
@@ -63,6 +64,7 @@ struct Custody {
   UsedNumbers used{last_checkpoints_used()};
   /// The first of the launcher's directories that this process has seen claimed.
   std::string first_launch_directory;
+  ProgramPlace place;
   /// This generation begins with a catch-up, which has not been done.
   bool awaits_catch_up = false;
   /// The last generation whose commit has found that some process is leaving.

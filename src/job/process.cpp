@@ -111,7 +111,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   news.has_progressed = generation.has_progressed;
   news.goes_on = !news.asks_for_hand_over;
   news.has_checkpoints = custody_.knows_of_checkpoints();
-  news.has_late_files = !bootstrap::known_late_files().empty();
+  news.needs_catch_up |= !bootstrap::known_late_files().empty();
   news.awaits_catch_up = custody_.awaits_catch_up;
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
                                options.allow_minority, news,
@@ -288,6 +288,15 @@ bool Process::report_lack(Generation& generation, const char* resource,
 void Process::report_for_good(Generation& generation, const Shortage& shortage) {
   const auto report = [&](ControlPlane& plane) { return plane.report_shortage(shortage); };
   if (report_through(generation, report)) lasting_shortage_ = shortage;
+}
+
+void Process::drop_out_as_a_stray(Generation& generation) {
+  const std::string why = concat(
+      ProgramPlace::words_for_a_stray,
+      ", and would mix earlier work with the job's. Have newcomers skip what precedes that call, "
+      "as by a test of generation(), or run all phases in one call");
+  report_for_good(generation, {{Reason::lost, why}, why});
+  if (!generation.is_starved) abort(generation, {Reason::misuse, why});
 }
 
 void Process::abort_for(Generation& generation, const std::exception& error) {

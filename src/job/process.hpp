@@ -67,6 +67,8 @@ class Process {
   bool report_lack(Generation& generation, const char* resource, const std::string& message);
   /// Again in each generation, in case the ruling was made without it.
   void report_for_good(Generation& generation, const Shortage& shortage);
+  /// For a newcomer in another place than the job: see ProgramPlace.
+  void drop_out_as_a_stray(Generation& generation);
   /// Reports an error that is a lack. Any other aborts the generation.
   void abort_for(Generation& generation, const std::exception& error);
 

@@ -115,7 +115,7 @@ void RecoveryTracker::note_conveyor(std::uint64_t label) {
 }
 
 bool RecoveryTracker::should_admit() {
-  return std::exchange(is_just_after_commit_, false) && flags_.will_recover && flags_.has_applicant;
+  return std::exchange(is_just_after_commit_, false) && is_in_recovery() && flags_.has_applicant;
 }
 
 void RecoveryTracker::publish() {

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <exception>
 #include <map>
+#include <new>
 #include <optional>
 #include <utility>
 
 #include "api/job_access.hpp"
 #include "leaving/hand_over_plan.hpp"
 #include "os/text.hpp"
+#include "relay/base/detail/own_work.hpp"
 #include "state/directory.hpp"
 #include "state/exchange.hpp"
 #include "state/failing.hpp"
@@ -149,6 +151,7 @@ Holdings list_holdings(const Job& job, const Custody& custody, const Stores& sto
                has_made_more || JobAccess{job}.lacks_quorum()};
   if (const auto furthest = custody.furthest.lock()) own.furthest = furthest->lineage;
   own.is_slow = custody.is_slow;
+  own.place = custody.place.demand();
   own.labels.assign(custody.labels.begin(), custody.labels.end());
   for (const auto& [lineage, store] : stores) {
     const CheckpointOptions& options = store->options;
@@ -187,6 +190,19 @@ void renew_claim(Exchange& exchange, const Estate& estate, Store& store) {
   }
 }
 
+/// The restore needs far more than the packed shards, and comes once the leavers have gone. Throws
+/// std::bad_alloc if even a low guess at that is refused.
+void try_room_for_parts(const Stores& stores, Rank staying) {
+  for (const auto& [lineage, store] : stores) {
+    if (is_finished(*store) || store->sharers <= staying) continue;
+    const std::uint64_t growth = store->bytes_of_parts / staying * (store->sharers - staying);
+    const std::uint64_t freed = store->state == nullptr ? store->bytes_of_parts : 0;
+    // The compiler must not leave the pair out.
+    void* volatile const room = ::operator new((freed + growth) / 8 * 7);
+    ::operator delete(room);
+  }
+}
+
 HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_leaving,
                     Transfers& transfers) {
   Stores stores = list_stores(custody);
@@ -207,6 +223,7 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
     learn_from(estate, *store);
   }
   take_news(custody, will.news);
+  custody.place.hear(will.place);
   for (const std::uint64_t label : will.labels) custody.note_label(label);
 
   for (const Estate& estate : will.estates) {
@@ -214,6 +231,9 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
     if (estate.claimer != nobody) renew_claim(exchange, estate, *store);
     if (estate.manifest.serial != 0) transfers.carry_out(exchange, estate, censuses, store);
   }
+  if (will.outcome == HandOver::Outcome::done && will.may_leavers_stay && !will.leavers.empty() &&
+      !is_leaving && !custody.has_no_room)
+    try_room_for_parts(stores, job.size() - static_cast<Rank>(will.leavers.size()));
   transfers.settle();
   // Once this is done for a leaver, every heir has put its shards into its Store.
   exchange.barrier();
@@ -224,16 +244,15 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
 /// Any error in this process fails the generation. The Exchange that `connect` returns must outlive
 /// that failure, or all would be told of an abandoned epoch instead.
 HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving, const auto& connect) {
+  const detail::OwnWork own;
   StepTimes times;
   HandOver outcome{HandOver::Outcome::interrupted};
   Transfers transfers;
   try {
     Exchange& exchange = connect();
     times.note("connecting");
-    JobAccess{job}.show_life_during([&] {
-      if (custody.awaits_catch_up) require_the_jobs_files(exchange, custody);
-      outcome = run_epochs(job, exchange, custody, is_leaving, transfers);
-    });
+    if (custody.awaits_catch_up) require_the_jobs_files(exchange, custody);
+    outcome = run_epochs(job, exchange, custody, is_leaving, transfers);
     custody.awaits_catch_up = false;
     custody.has_no_room = false;
     times.note("moving");
@@ -289,9 +308,11 @@ HandOver take_part_in_hand_over(const Job& job, Custody& custody, bool is_leavin
   using enum HandOver::Outcome;
   SpareBuffers spares;
   std::optional<Exchange> exchange;
+  custody.place.is_in_hand_over = true;
   HandOver tried = try_epochs(job, custody, is_leaving, [&]() -> Exchange& {
     return exchange.emplace(job, ConveyorOptions{}, spares);
   });
+  custody.place.is_in_hand_over = false;
   const HandOver::Outcome outcome = tried.outcome;
   if (outcome == done || !is_leaving) return tried;
   if (outcome == interrupted) return {outcome, await_failure(job).message};

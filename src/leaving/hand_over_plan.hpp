@@ -58,11 +58,13 @@ struct Holdings {
   /// As in Custody.
   std::vector<std::uint64_t> labels = {};
   bool is_slow = false;
+  /// See ProgramPlace::demand().
+  std::uint64_t place = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.is_slow, self.report, self.has_no_room, self.may_stay,
                     self.needs_a_veteran, self.furthest, self.inventories, self.standings,
-                    self.labels);
+                    self.labels, self.place);
   }
 };
 
@@ -100,10 +102,13 @@ struct HandOverPlan {
     bool has_any_declined = false;
     /// The most that any has in its Custody.
     std::vector<std::uint64_t> labels = {};
+    /// Where newcomers must be.
+    std::uint64_t place = 0;
+    bool may_leavers_stay = false;
 
     static auto fields(auto& self) {
       return std::tie(self.outcome, self.news, self.estates, self.leavers, self.has_any_declined,
-                      self.labels);
+                      self.labels, self.place, self.may_leavers_stay);
     }
   };
 

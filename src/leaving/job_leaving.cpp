@@ -9,6 +9,7 @@
 #include "job/process.hpp"
 #include "leaving/hand_over.hpp"
 #include "os/text.hpp"
+#include "relay/base/detail/own_work.hpp"
 #include "relay/job.hpp"
 #include "state/failing.hpp"
 #include "state/store.hpp"
@@ -33,6 +34,7 @@ class Regrouping {
 /// Fails the generation of a hand-over as soon as a leaver has gone, so that the program sets up no
 /// conveyors in it. If that takes long, the program's next epoch will find out.
 void fail_once_left(Ledger& ledger, const Cause& cause = leaving_cause()) {
+  const detail::OwnWork own;
   const Time given_up_at = Clock::now() + std::chrono::seconds{1};
   while (!ledger.is_halted() && Clock::now() < given_up_at) {
     if (ledger.has_leavers()) return ledger.raise_alarm(cause);
@@ -93,7 +95,7 @@ Job Job::enter(std::shared_ptr<Process> process, std::shared_ptr<Generation> gen
   const state::HandOver hand_over = state::take_part_in_hand_over(job, job.custody(), false);
   if (roster.begins_with_hand_over && hand_over.outcome == state::HandOver::Outcome::done) {
     job.note_progress();
-    job.show_life_during([&] { fail_once_left(job.generation_->ledger); });
+    fail_once_left(job.generation_->ledger);
   }
   return job;
 }
@@ -109,9 +111,16 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   const Regrouping regrouping{*process_};
   const SharedFlag& has_notice = process_->recovery().flags().has_notice;
   const bool is_leaving = has_notice;
+  process_->recovery().flags().is_past_recovery = false;
+  ProgramPlace& place = custody().place;
+  if (const auto verdict = generation_->ledger.verdict();
+      verdict && verdict->cause.detail.find(ProgramPlace::words_for_a_stray) != std::string::npos)
+    place.note_stray();
   const RegroupNews news{.asks_for_hand_over = is_leaving,
                          .is_unaware = !generation_->has_told_failure,
-                         .has_notice = is_leaving};
+                         .has_notice = is_leaving,
+                         .needs_catch_up = place.demand() != ProgramPlace::anywhere,
+                         .is_beyond_newcomers = place.is_beyond_newcomers()};
   const std::shared_ptr<Generation> generation = process_->regroup(*generation_, options, news);
   // A host that the leavers would strand gets its notice with the new generation.
   if (!is_leaving && !(has_notice && generation->roster.begins_with_hand_over)) {
@@ -137,7 +146,7 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   } else {
     // The program objects, or the agent has taken the notice back for lack of heirs.
     next.note_progress();
-    show_life_during([&] { fail_once_left(generation->ledger); });
+    fail_once_left(generation->ledger);
     if (objection) process_->report_failed_hand_over(*objection);
   }
   *this = next;
@@ -169,7 +178,8 @@ void Job::hand_over() {
 
 void Job::note_secured(const state::Store& store) {
   RecoveryFlags& flags = process_->recovery().flags();
-  if (flags.call == RecoveryCall::later) flags.call = RecoveryCall::later_has_restored;
+  flags.is_past_recovery = false;
+  custody().place.note_restore();
   const auto furthest = custody().furthest.lock();
   // A host with SIGTERM has little time, so it does not wait for its agent's next try.
   if ((!furthest || furthest.get() == &store) && flags.tries_its_heirs.exchange(false) &&
@@ -207,7 +217,7 @@ insight::ProgressBoard& state::JobAccess::progress() {
 
 void state::JobAccess::do_if_there_is_room(const std::function<void()>& work) noexcept {
   try {
-    job.show_life_during(work);
+    work();
   } catch (const std::exception&) {
     // Even a line in the log would need memory.
   }
@@ -243,7 +253,7 @@ void state::JobAccess::see_leavers_off(Exchange& exchange) {
   const HandOver hand_over = hand_over_in_place(exchange, custody(), flags.has_notice);
   if (hand_over.outcome == HandOver::Outcome::done && !hand_over.leavers.empty()) {
     if (!std::ranges::binary_search(hand_over.leavers, job.rank())) {
-      show_life_during([&] { fail_once_left(generation.ledger, drain_cause()); });
+      fail_once_left(generation.ledger, drain_cause());
     } else if (flags.has_notice && recovery.is_in_recovery() &&
                !find_objection(recovery.options(), job, hand_over.leavers)) {
       generation.departure = leave_on_notice(*job.process_, generation);

@@ -72,8 +72,9 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
       job.process_->recovery().set_options(outer_options);
     }
   };
-  const Scope scope{*this, set_max_regroups(options.max_regroups),
+  const Scope scope{*this, set_max_regroups(options.max_regroups, phase.target_type().name()),
                     process_->recovery().set_options(&options.regrouping)};
+  const int first_try_in = generation();
   const auto attempt = [&] {
     Status status = Status::failed;
     try {
@@ -110,19 +111,30 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
     say(failure.message);
     return failure;
   }
-  note_progress();
-  process_->note_phase_done();
+  note_call_done(/*is_outermost=*/!scope.outer_limit, first_try_in);
   return std::nullopt;
 }
 
-std::optional<int> Job::set_max_regroups(std::optional<int> max_regroups) {
-  return process_->recovery().set_max_regroups(limit_in_force(max_regroups));
+/// Each attempt of an outer call may repeat an inner one, so that counts only if it has outlived a
+/// loss.
+void Job::note_call_done(bool is_outermost, int first_try_in) {
+  if (is_outermost || generation() > first_try_in) note_progress();
+  process_->note_phase_done();
+}
+
+std::optional<int> Job::set_max_regroups(std::optional<int> max_regroups, const std::string& site) {
+  const int limit = limit_in_force(max_regroups);
+  RecoveryTracker& recovery = process_->recovery();
+  if (!recovery.is_in_recovery()) custody().place.begin_call(site);
+  recovery.flags().is_past_recovery = false;
+  return recovery.set_max_regroups(limit);
 }
 
 void Job::restore_max_regroups(std::optional<int> outer_limit) {
   process_->recovery().set_max_regroups(outer_limit);
   if (outer_limit) return;
-  process_->recovery().flags().call = RecoveryCall::later;
+  process_->recovery().flags().is_past_recovery = true;
+  custody().place.end_call();
   for (const std::weak_ptr<state::Store>& known : custody().stores) {
     if (const std::shared_ptr<state::Store> store = known.lock())
       store->has_outlived_its_attempt = true;

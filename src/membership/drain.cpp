@@ -282,10 +282,15 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
                       std::ranges::any_of(context_.processes, was_told);
   const bool is_leaving = is_due && may_go;
   tell_processes(is_leaving);
-  if (is_leaving && !report.cause && notice_due_ == never) ask_for_a_hand_over();
+  if (is_leaving && !report.cause && notice_due_ == never) ask_for_a_hand_over(now);
 }
 
-void Drain::ask_for_a_hand_over() {
+void Drain::ask_for_a_hand_over(Time now) {
+  const auto would_not_regroup = [](const auto& entry) {
+    return entry.second.is_member() && entry.second.flags().is_past_recovery;
+  };
+  if (std::ranges::any_of(context_.processes, would_not_regroup))
+    return void(commit_due_ = now + time_between_looks_for_a_commit);
   for (auto& [incarnation, process] : context_.processes) {
     // An alarm would fail the very hand-over that it asks for.
     if (!process.is_member() || process.flags().is_regrouping) continue;

@@ -71,7 +71,7 @@ class Drain {
   bool are_notices_gathered(Time now);
   void tell_of_any_notice(bool is_any_leaving);
   void pursue_own_notice(bool is_gathered, Time now);
-  void ask_for_a_hand_over();
+  void ask_for_a_hand_over(Time now);
   /// Whether the processes will come to a commit in time, at which they can hand over.
   bool awaits_commit(Time now);
   void time_the_trial(Time now);

@@ -212,11 +212,11 @@ void LocalProcesses::hear(const Succession& succession) {
     if (have_worked) process.is_untried = false;
     if (!process.is_waiting_to_join() || !succession.news.is_beyond_newcomers) continue;
     tell({{incarnation},
-          Warning{
-              concat("launch rank ", process.standing.member.launch_rank,
-                     " is not admitted, since it would begin with its first run_with_recovery(), "
-                     "and the job is in a later one. To let newcomers in, run all phases in one "
-                     "call, and have each attempt agree on which is next")}});
+          Warning{concat(
+              "launch rank ", process.standing.member.launch_rank,
+              " is not admitted, since it would begin with earlier work than the job's call of "
+              "run_with_recovery(). To let newcomers in, run all phases in one call, and have each "
+              "attempt agree on which is next")}});
   }
 }
 
@@ -299,7 +299,6 @@ Wishes LocalProcesses::wishes() const {
     }
     wishes.allow_minority &= process.request->allow_minority;
     wishes.news.merge(process.request->news);
-    wishes.news.is_beyond_newcomers |= process.flags().is_beyond_newcomers();
   }
 
   return wishes;

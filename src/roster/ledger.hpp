@@ -79,10 +79,6 @@ enum class Misfit : std::uint8_t {
   strange
 };
 
-/// Which of its outermost calls of run_with_recovery() a process has come to. A newcomer begins
-/// with the first, and only a restore can tell that the others are in another.
-enum class RecoveryCall : std::uint8_t { first, later, later_has_restored };
-
 /// How a process stands towards a regroup, and what its agent wants of the next.
 struct RecoveryFlags {
   static constexpr int any_number = std::numeric_limits<int>::max();
@@ -92,18 +88,14 @@ struct RecoveryFlags {
     return !would_give_up && (will_recover || has_checkpoints || generation > 0);
   }
 
-  /// A newcomer would add its part of the first phase to this process's.
-  bool is_beyond_newcomers() const {
-    return call == RecoveryCall::later && (will_recover || would_give_up);
-  }
-
   // The process writes these.
-  std::atomic<RecoveryCall> call = RecoveryCall::first;
   SharedFlag has_checkpoints;
   /// It is in run_with_recovery(), which has regroups left.
   SharedFlag will_recover;
   /// It is in there, and has none left.
   SharedFlag would_give_up;
+  /// It has returned from there, and has neither restored nor regrouped since.
+  SharedFlag is_past_recovery;
   /// It is in a regroup, or in the hand-over with which a generation begins.
   SharedFlag is_regrouping;
   /// It would leave only newcomers behind, and stays until they have been through a restore.

@@ -168,7 +168,7 @@ Roster Roster::after(const Succession& succession) const {
   const bool has_newcomers = std::ranges::count(next.previous_ranks, newcomer) > 0;
   next.begins_with_catch_up =
       succession.news.awaits_catch_up ||
-      ((succession.news.has_checkpoints || succession.news.has_late_files) && has_newcomers);
+      ((succession.news.has_checkpoints || succession.news.needs_catch_up) && has_newcomers);
   next.late_abort = succession.news.late_abort;
   next.lacks_quorum = lacks_quorum || !succession.minority.empty();
   next.has_had_checkpoints = has_had_checkpoints || succession.news.has_checkpoints;

@@ -70,9 +70,9 @@ struct RegroupNews {
   bool has_notice = false;
   /// A process has aborted the job, and the ruling came too early to say so.
   std::optional<Cause> late_abort{};
-  /// Files have been loaded since the start, so any newcomer must catch up.
-  bool has_late_files = false;
-  /// As in RecoveryFlags, so nobody is admitted.
+  /// Any newcomer must learn which files have been loaded since the start, or where the job is.
+  bool needs_catch_up = false;
+  /// As in ProgramPlace, so nobody is admitted.
   bool is_beyond_newcomers = false;
 
   bool is_only_of_leavers() const { return asks_for_hand_over && !goes_on; }
@@ -85,7 +85,7 @@ struct RegroupNews {
     has_checkpoints |= other.has_checkpoints;
     awaits_catch_up |= other.awaits_catch_up;
     has_notice |= other.has_notice;
-    has_late_files |= other.has_late_files;
+    needs_catch_up |= other.needs_catch_up;
     is_beyond_newcomers |= other.is_beyond_newcomers;
     keep_least(late_abort, other.late_abort);
   }
@@ -93,7 +93,7 @@ struct RegroupNews {
   static auto fields(auto& self) {
     return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware, self.goes_on,
                     self.has_checkpoints, self.awaits_catch_up, self.has_notice, self.late_abort,
-                    self.has_late_files, self.is_beyond_newcomers);
+                    self.needs_catch_up, self.is_beyond_newcomers);
   }
 };
 

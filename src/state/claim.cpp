@@ -1,5 +1,7 @@
 #include "state/claim.hpp"
 
+#include <fcntl.h>
+
 #include <charconv>
 #include <random>
 #include <string>
@@ -11,6 +13,20 @@ namespace relay::state {
 namespace fs = std::filesystem;
 
 constexpr Claim run_bits = ~Claim{0} << 40;
+
+namespace {
+
+/// The file outlasts its names, so each claim has a byte of its own.
+struct flock lock_of(Claim claim, short type) {
+  return {
+      .l_type = type, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(claim >> 2), .l_len = 1};
+}
+
+os::Descriptor open_if_possible(const fs::path& path) {
+  return os::Descriptor{::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK)};
+}
+
+}  // namespace
 
 Claim draw_claim(std::uint64_t run_key) {
   std::random_device device;
@@ -36,6 +52,19 @@ Claim ClaimFolder::current() const {
 
 bool ClaimFolder::has(Claim claim) const {
   return os::size_of_file(path_ / std::to_string(claim)).has_value();
+}
+
+os::Descriptor ClaimFolder::hold(Claim claim) const {
+  os::Descriptor file = open_if_possible(path_ / std::to_string(claim));
+  struct flock lock = lock_of(claim, F_RDLCK);
+  ::fcntl(file.number(), F_OFD_SETLK, &lock);
+  return file;
+}
+
+bool ClaimFolder::is_abandoned(Claim claim) const {
+  const os::Descriptor file = open_if_possible(path_ / std::to_string(claim));
+  struct flock lock = lock_of(claim, F_WRLCK);
+  return ::fcntl(file.number(), F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
 }
 
 bool ClaimFolder::replace(Claim old, Claim claim) const {

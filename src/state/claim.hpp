@@ -1,10 +1,13 @@
 // Who may change a directory of commits. Its folder `relay-claim` holds one empty file, whose name
 // is a random number: the claim. Each restore draws a new one, and renames the file. Of those who
 // try that from the same name only one succeeds, however long any of them is paused.
+// The job that has made a claim locks one byte of that file, to show that it is still there.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
+
+#include "os/descriptor.hpp"
 
 namespace relay::state {
 
@@ -26,6 +29,11 @@ class ClaimFolder {
   Claim current() const;
   /// A claim that has been replaced never comes back.
   bool has(Claim claim) const;
+
+  /// The claim counts as in use while the descriptor is open. These two never throw.
+  os::Descriptor hold(Claim claim) const;
+  /// False if that can't be told.
+  bool is_abandoned(Claim claim) const;
 
   /// These return false if the current claim is not `old`, or if there is one already.
   bool replace(Claim old, Claim claim) const;

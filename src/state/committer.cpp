@@ -26,21 +26,24 @@ void Keeper::Committer::go_on_with(const RestorePlan::Choice& choice, const Firs
   call_ = choice.manifest.call;
 }
 
-void Keeper::Committer::commit_phase(const Call& call) {
+void Keeper::Committer::commit_phase(const CallRecord& call) {
   call_ = call;
-  job_.show_life_during([this] {
-    contents_.align_values(exchange_);
-    complete(start(phases_ + 1, {}));
-  });
+  contents_.align_values(exchange_);
+  complete(start(phases_ + 1, {}));
   job_.note_commit();
 }
 
 void Keeper::Committer::commit_slices(HalfDone half_done) {
-  job_.show_life_during([&] {
-    HeldCommit started = start(phases_, std::move(half_done));
-    started.manifest.values = last_commit_->manifest.values;
+  HeldCommit started = start(phases_, std::move(half_done));
+  started.manifest.values = last_commit_->manifest.values;
+  try {
     complete(std::move(started));
-  });
+  } catch (const std::bad_alloc&) {
+    // It keeps the phase's start too, so it may need more than the phase's own commit.
+    if (std::exchange(store_.phase_without_room, phases_) == phases_) throw;
+    give_way(job_, "has no room to commit slices, so the phase commits only at its end");
+    throw EpochFailed{};
+  }
   job_.note_commit();
 }
 
@@ -172,9 +175,16 @@ HeldCommit Keeper::Committer::start(std::uint64_t phases, HalfDone half_done) {
 void Keeper::Committer::confirm(HeldCommit& commit) {
   last_commit_ = &commit;
   commit.is_confirmed = true;
+  call_ = commit.manifest.call;
   digests_.clear();
   sent_at_last_commit_.clear();
-  for (const auto* part : contents_.parts()) sent_at_last_commit_.push_back(part->updates_sent());
+  store_.bytes_of_parts = 0;
+  store_.sharers = job_.size();
+  for (const auto* part : contents_.parts()) {
+    sent_at_last_commit_.push_back(part->updates_sent());
+    part->was_opened.clear();
+    store_.bytes_of_parts += part->memory_bytes();
+  }
   store_.confirmed_phases = phases_ = commit.manifest.phases;
   const HalfDone& half = commit.manifest.half_done;
   JobAccess{job_}.progress().note_commit(phases_, half.slices - half.slices_left());

@@ -22,7 +22,7 @@ class Keeper::Committer {
   /// Takes what a restore has chosen.
   void go_on_with(const RestorePlan::Choice& choice, const FirstContents& first);
 
-  void commit_phase(const Call& call);
+  void commit_phase(const CallRecord& call);
   /// A commit in the middle of a resumable phase. The values stay as the last commit has them,
   /// since a program that resumes does again what it did to them before the call.
   void commit_slices(HalfDone half_done);
@@ -82,7 +82,7 @@ class Keeper::Committer {
   std::uint64_t phases_ = 0;
   std::uint64_t next_serial_ = 0;
   /// As in the Manifest.
-  Call call_;
+  CallRecord call_;
   FirstContents first_;
   bool has_gone_back_ = false;
 };

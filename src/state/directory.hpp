@@ -50,6 +50,8 @@ class Directory {
   bool is_read_only() const;
   Claim current_claim() const { return claims_.current(); }
   bool has_claim(Claim claim) const { return claims_.has(claim); }
+  os::Descriptor hold_claim(Claim claim) const { return claims_.hold(claim); }
+  bool is_abandoned(Claim claim) const { return claims_.is_abandoned(claim); }
   /// Replaces the claim, if that is one of the predecessors.
   void take_over(Claim claim, std::span<const Claim> predecessors) const;
   /// From then on, no earlier claim's commit can be published.

@@ -67,6 +67,26 @@ bool Keeper::DiskWriter::is_left_behind() const {
   }
 }
 
+Claim Keeper::DiskWriter::find_stray_claim() const {
+  const auto is_own = [this](Claim claim) {
+    return has_heard(claim) || is_of_run(claim, job_.run_key());
+  };
+  if (!directory_) return no_claim;
+  try {
+    const Claim current = directory_->current_claim();
+    if (current == no_claim || is_own(current) || !directory_->is_abandoned(current))
+      return no_claim;
+    // Only now can that job commit no more.
+    const std::optional<WrittenCommit> written = directory_->newest();
+    const bool is_as_left =
+        written ? is_own(written->writer) || written->writer == store_.resumed_writer
+                : store_.confirmed_phases == 0U;
+    return is_as_left ? current : no_claim;
+  } catch (const std::exception&) {
+    return no_claim;
+  }
+}
+
 void Keeper::DiskWriter::describe_directory(Inventory& own) const {
   using enum DirectoryProof;
   own.directory_proof =
@@ -125,6 +145,7 @@ void Keeper::DiskWriter::settle_claim(const TakeOver& order) {
                        " is read-only on this host, but the job commits to it. Make it writable"));
   }
   store_.claims = {claim_};
+  store_.held_claim = job_.rank() == 0 ? directory_->hold_claim(claim_) : os::Descriptor{};
   store_.directory_proof = DirectoryProof::proven;
   std::string& first = job_.custody().first_launch_directory;
   if (store_.has_launch_directory && first.empty()) first = directory_->path().string();
@@ -188,6 +209,8 @@ Keeper::DiskWriter::TakeOver Keeper::DiskWriter::plan_take_over(
     const bool is_of_another_side = job_.generation() > 0 && is_of_run(current, job_.run_key()) &&
                                     std::ranges::any_of(by_rank, has_missed_it);
     if (!is_of_another_side) claims.insert(current);
+  } else if (const Claim stray = claims.empty() ? no_claim : find_stray_claim()) {
+    claims.insert(stray);
   }
   order.predecessors.assign(claims.begin(), claims.end());
   return order;

@@ -34,6 +34,8 @@ class Keeper::DiskWriter {
   void take_up(WrittenCommit& written) const;
   /// Whether the rest of this job has gone on without this process, as the claim shows.
   bool is_left_behind() const;
+  /// The directory's claim, if another job has made it and then ended without a commit.
+  Claim find_stray_claim() const;
   /// It does nothing without a directory.
   void write(const HeldCommit& commit);
   bool try_to_replace(const HeldCommit& commit);

@@ -70,18 +70,19 @@ bool abort_for(Job job, const Failure& error) {
   return verdict == Reason::aborted || verdict == Reason::misuse;
 }
 
-void decline_share(const Job& job) {
-  const Failure error = describe_exception();
-  if (std::exchange(JobAccess{job}.custody().has_no_room, true)) {
-    abort_for(job, error);
-    return;
-  }
-  const std::string message = concat("rank ", job.rank(), " (on ", job.host_of(job.rank()),
-                                     ") declines its share in a hand-over: ", error.message);
+void give_way(const Job& job, const char* how) {
+  const std::string message = concat("rank ", job.rank(), " (on ", job.host_of(job.rank()), ") ",
+                                     how, ": ", describe_exception().message);
   // The rank that speaks for the job may be a leaver, which reports no failure.
   os::log(os::LogLevel::warn, message);
   JobAccess{job}.interrupt(message);
   await_failure(job);
+}
+
+void decline_share(const Job& job) {
+  if (!std::exchange(JobAccess{job}.custody().has_no_room, true))
+    return give_way(job, "declines its share in a hand-over");
+  abort_for(job, describe_exception());
 }
 
 }  // namespace relay::state

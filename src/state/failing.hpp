@@ -24,4 +24,7 @@ constexpr bool is_cured_by_regroup(Reason reason) {
 /// refusal costs a regroup. One that comes although the process takes nothing is its end.
 void decline_share(const Job& job);
 
+/// Inside a catch block. It fails the generation so that nobody is lost, and waits for that.
+void give_way(const Job& job, const char* how);
+
 }  // namespace relay::state

@@ -6,6 +6,7 @@
 #include "job/custody.hpp"
 #include "os/log.hpp"
 #include "os/text.hpp"
+#include "state/repeats.hpp"
 #include "state/restorer.hpp"
 #include "state/resumer.hpp"
 
@@ -19,15 +20,6 @@ void enter_into(Custody& custody, const std::shared_ptr<Store>& store) {
   custody.stores.push_back(store);
 }
 
-/// Whether the commit has a phase of that call. A plain loop counts only if it has phases left,
-/// since a process may pass over one that others skip.
-bool has_begun(const Call& call, const Manifest& commit) {
-  const bool is_amid_call =
-      commit.call.is_resumable == call.is_resumable && commit.call.end > commit.phases;
-  return call.is_resumable ? call.end <= commit.phases || is_amid_call
-                           : is_amid_call && call.end == commit.call.end;
-}
-
 }  // namespace
 
 Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::KeptValues values)
@@ -38,7 +30,8 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
       contents_(std::make_unique<Contents>(*store, updates, std::move(values))),
       disk_(std::make_unique<DiskWriter>(job_, *store, exchange_, *contents_)),
       committer_(
-          std::make_unique<Committer>(job_, *store, exchange_, *contents_, *disk_, forecast_)) {
+          std::make_unique<Committer>(job_, *store, exchange_, *contents_, *disk_, forecast_)),
+      repeats_(std::make_unique<Repeats>(*store, exchange_, *contents_, *committer_)) {
   times_.note("connecting");
   enter_into(job_.custody(), store);
 }
@@ -46,10 +39,16 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
 Keeper::~Keeper() = default;
 
 void Keeper::restore() {
+  repeats_->note_references();
+  restore_all();
+  repeats_->begin_attempt();
+}
+
+void Keeper::restore_all() {
   const Time began = Clock::now();
   Restorer restorer{job_, store_, exchange_, *contents_, *disk_, *committer_, times_};
   open_parts();
-  job_.show_life_during([&] { restorer.run(); });
+  restorer.run();
   // It has moved about what a commit does, and planned for as long.
   last_cost_ = (Clock::now() - began) / 2;
   forecast_.begin_phase();
@@ -87,10 +86,8 @@ void Keeper::open_parts() {
 }
 
 void Keeper::keep_new_containers() {
-  job_.show_life_during([this] {
-    for (const std::size_t container : contents_->add_new(exchange_))
-      committer_->note_added(container);
-  });
+  for (const std::size_t container : contents_->add_new(exchange_))
+    committer_->note_added(container);
   close_half_of_phase();
 }
 
@@ -99,74 +96,45 @@ void Keeper::commit(bool ends_a_body) {
   const Manifest& last = committer_->last()->manifest;
   // A plain phase may take the place of the slices, but an empty one would only drop them.
   if (last.half_done.lacks_start() ||
-      (!last.half_done.empty() && !find_changes(/*looks_for_writes=*/true).any()))
+      (!last.half_done.empty() && !repeats_->find_changes(/*looks_for_writes=*/true).any()))
     throw MisuseError(SliceLog::must_resume_alike);
   forecast_.end_phase();
-  const bool is_of_call = ends_a_body && !may_call_break_off_;
-  commit_phase(is_of_call ? call_ : Call{});
+  commit_phase(/*is_by_call=*/ends_a_body);
   follow_commit();
 }
 
-/// Python makes a call for each phase of a resumable loop, which then still counts as one.
-void Keeper::note_call(const Call& call) {
-  if (!call_.is_resumable || call.end > call_.end) call_ = call;
-  may_call_break_off_ = false;
+bool Keeper::note_call(const Call& call) {
+  return repeats_->note_call(call);
 }
 
-bool Keeper::may_have_repeated(const Call& call, bool is_first_call) {
-  if (has_begun(call, committer_->last()->manifest)) return true;
-  if (is_first_call && call.end <= phases())
-    has_adapted_state_ = has_own_containers_changed(/*looks_for_writes=*/true);
-  return false;
+void Keeper::note_break() {
+  repeats_->note_break();
 }
 
-/// The body of a plain loop may go by values that each attempt sets anew, such as the job's size.
-void Keeper::undo_what_was_repeated(const Call& call, bool is_first_call) {
-  const Manifest& last = committer_->last()->manifest;
-  has_adapted_state_ |= is_first_call && !call.is_resumable;
-  if (call.is_resumable) contents_->require_unchanged();
-  // A program may skip many calls, and to find a write takes a pass over each container.
-  const Changes changes = find_changes(/*looks_for_writes=*/is_first_call || call.end >= phases());
-  if (call.is_resumable ? !changes.any() : changes.of_containers == 0 || changes.on_purpose > 0)
-    return;
+void Keeper::undo_what_was_repeated(const Call& call) {
+  const Repeats::Undoing undoing = repeats_->judge(call);
+  if (!undoing.of_containers && !undoing.of_values) return;
   if (job_.rank() == 0) {
     os::log(os::LogLevel::warn, "undoes the changes before the call that ends with phase ",
             call.end - 1, ", since the last commit has those of an earlier attempt. To skip them, ",
             "test phase() first");
   }
-  if (!call.is_resumable) return restore_containers({});
-  changes.of_containers > 0 ? restore() : contents_->values().load(detail::Reader{last.values});
+  if (undoing.of_containers) {
+    PartCopies spared;
+    for (const std::size_t container : undoing.spared)
+      spared.emplace(container, *contents_->parts()[container]);
+    restore_containers(spared);
+  }
+  if (undoing.of_values)
+    contents_->values().load(detail::Reader{committer_->last()->manifest.values});
 }
 
 void Keeper::restore_containers(const PartCopies& spared) {
   Bytes values;
   contents_->values().save(values);
-  restore();
+  restore_all();
   contents_->values().load(detail::Reader{values});
-  job_.show_life_during([&] {
-    for (const auto& [container, copy] : spared) copy.put_back(job_.rank(), job_.size());
-  });
-}
-
-bool Keeper::has_own_containers_changed(bool looks_for_writes) {
-  const auto has_changed = [&](std::size_t container) {
-    return looks_for_writes ? !committer_->is_as_committed(container)
-                            : committer_->has_sent_updates(container);
-  };
-  contents_->find_new_parts();
-  bool has_any = false;
-  job_.show_life_during(
-      [&] { has_any = std::ranges::any_of(contents_->containers(), has_changed); });
-  return has_any;
-}
-
-Keeper::Changes Keeper::find_changes(bool looks_for_writes) {
-  const Bytes& committed = committer_->last()->manifest.values;
-  Changes changes{.of_containers = has_own_containers_changed(looks_for_writes) ? 1U : 0U,
-                  .of_values = contents_->digest_of_values() != checksum_of(committed) ? 1U : 0U,
-                  .on_purpose = has_adapted_state_ ? 1U : 0U};
-  exchange_.add_up_words(std::as_writable_bytes(std::span{&changes, 1}));
-  return changes;
+  for (const auto& [container, copy] : spared) copy.put_back(job_.rank(), job_.size());
 }
 
 void Keeper::run_feed(const detail::Feed& feed) {
@@ -178,7 +146,7 @@ void Keeper::run_feed(const detail::Feed& feed) {
       SliceLog slices{*store_, exchange_, *contents_, *committer_, feed, is_witness_alike};
       Resumer resumer{job_,        *store_,   exchange_,        *contents_,
                       *committer_, forecast_, is_notice_stale_, slices};
-      resumer.run(last_cost_, [this] { commit_phase(call_); });
+      resumer.run(last_cost_, [this] { commit_phase(/*is_by_call=*/true); });
       break;
     } catch (const SliceLog::WitnessVerdict& found) {
       is_witness_alike = found.is_alike;
@@ -197,9 +165,9 @@ void Keeper::run_feed(const detail::Feed& feed) {
   follow_commit();
 }
 
-void Keeper::commit_phase(const Call& call) {
+void Keeper::commit_phase(bool is_by_call) {
   const Time began = Clock::now();
-  committer_->commit_phase(call);
+  committer_->commit_phase(repeats_->record(is_by_call));
   contents_->updates().note_commit();
   last_cost_ = Clock::now() - began;
 }
@@ -213,6 +181,11 @@ void Keeper::follow_commit() {
 
 bool Keeper::finds_itself_left_behind() {
   return disk_->is_left_behind() && !std::exchange(job_.custody().was_left_behind, true);
+}
+
+bool Keeper::finds_a_stray_claim() {
+  const Claim stray = store_->claims.empty() ? no_claim : disk_->find_stray_claim();
+  return stray != no_claim && std::exchange(store_->stray_claim, stray) != stray;
 }
 
 std::uint64_t Keeper::phases() const {

@@ -26,15 +26,11 @@ class Keeper {
   void restore();
   void keep_new_containers();
   void commit(bool ends_a_body);
-  /// For the phases that are committed from now on, other than by the program's own commit().
-  void note_call(const Call& call);
-  /// Another call with the same end may then follow, so no commit is known as its own.
-  void note_that_call_may_break_off() { may_call_break_off_ = true; }
-  /// Call it if nothing has been committed since the restore. If an earlier attempt has got through
-  /// that call's first phase, the commit has all that precedes the call. It takes no epoch.
-  bool may_have_repeated(const Call& call, bool is_first_call);
-  /// If so, all call this.
-  void undo_what_was_repeated(const Call& call, bool is_first_call);
+  /// Returns whether the phase must be finished for undo_what_was_repeated(). It takes no epoch.
+  bool note_call(const Call& call);
+  void undo_what_was_repeated(const Call& call);
+  /// The program has broken out of the loop of the last call.
+  void note_break();
   /// Runs a resumable phase and commits it.
   void run_feed(const detail::Feed& feed);
 
@@ -44,35 +40,27 @@ class Keeper {
   std::uint64_t phases() const;
   /// See DiskWriter::is_left_behind(). It is true only once, so that no job regroups for ever.
   bool finds_itself_left_behind();
+  /// See DiskWriter::find_stray_claim(). It is true only once for each.
+  bool finds_a_stray_claim();
 
  private:
   // Each has a file of its own. They are members so that Job and Updates need only one friend.
   class Contents;
   class DiskWriter;
   class Committer;
+  class Repeats;
   class Resumer;
   class Restorer;
   class SliceLog;
   class Snapshotter;
 
+  void restore_all();
   /// If the containers have half of a phase, it is misuse to use them outside run_resumable().
   void close_half_of_phase();
   void open_parts();
   /// The values keep what the program has done to them since the restore.
   void restore_containers(const PartCopies& spared);
-  /// By how many processes have found any.
-  struct Changes {
-    std::uint64_t of_containers = 0;
-    std::uint64_t of_values = 0;
-    /// See has_adapted_state_.
-    std::uint64_t on_purpose = 0;
-
-    bool any() const { return of_containers + of_values > 0; }
-  };
-  bool has_own_containers_changed(bool looks_for_writes);
-  /// An epoch. They are those since the last commit or restore.
-  Changes find_changes(bool looks_for_writes);
-  void commit_phase(const Call& call);
+  void commit_phase(bool is_by_call);
   void follow_commit();
 
   std::shared_ptr<Store> store_;
@@ -83,10 +71,7 @@ class Keeper {
   std::unique_ptr<Contents> contents_;
   std::unique_ptr<DiskWriter> disk_;
   std::unique_ptr<Committer> committer_;
-  Call call_;
-  bool may_call_break_off_ = false;
-  /// The program may have changed its restored containers before its first run(), on purpose.
-  bool has_adapted_state_ = false;
+  std::unique_ptr<Repeats> repeats_;
   /// The best guess at what a commit costs, before any trial.
   Duration last_cost_{};
   /// The slices have stopped for a notice that still stands, and no hand-over has followed.

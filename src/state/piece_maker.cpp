@@ -170,10 +170,10 @@ PieceMaker::Findings PieceMaker::look_at(const detail::KeptPart& part, std::size
 }
 
 std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, Parts parts,
-                                        const HeldCommit* last, std::uint64_t& rider) {
+                                        const HeldCommit* last, std::span<std::uint64_t> riders) {
   notes_.resize(parts.size());
   if (std::exchange(is_known_to_be_empty_, false)) {
-    rider = 0;
+    std::ranges::fill(riders, 0);
     return {};
   }
   std::vector<Findings> by_container;
@@ -183,9 +183,10 @@ std::vector<NewPiece> PieceMaker::agree(Exchange& exchange, HeldCommit& commit, 
     surveys.push_back(by_container.back().own);
   }
   static_assert(std::has_unique_object_representations_v<Survey>);
-  surveys.push_back({.processes = rider});
+  for (const std::uint64_t rider : riders) surveys.push_back({.processes = rider});
   exchange.add_up_words(std::as_writable_bytes(std::span{surveys}));
-  rider = surveys.back().processes;
+  std::ranges::transform(std::span{surveys}.last(riders.size()), riders.begin(),
+                         &Survey::processes);
 
   Draft draft{commit, last};
   for (std::size_t container = 0; container < parts.size(); ++container) {

@@ -49,13 +49,13 @@ class PieceMaker {
  public:
   /// An epoch. It lists the commit's pieces in its manifest, and gives it all that this process
   /// holds of those that it shares with `last`. That is null in all processes, or in all the commit
-  /// that this has made last. The same epoch turns `rider` into its sum over the job.
+  /// that this has made last. The same epoch turns `riders` into their sums over the job.
   std::vector<NewPiece> agree(Exchange& exchange, HeldCommit& commit, Parts parts,
-                              const HeldCommit* last, std::uint64_t& rider);
+                              const HeldCommit* last, std::span<std::uint64_t> riders);
   /// By container, for the next agree(). Any other is just saved.
   void handle(std::map<std::size_t, Handling> handlings) { handlings_ = std::move(handlings); }
   /// All processes know that all parts are empty, so the next agree() takes no epoch, and gives all
-  /// a `rider` of 0.
+  /// `riders` of 0.
   void expect_no_entries() { is_known_to_be_empty_ = true; }
   /// The last commit's chain was not cut from that container's parts.
   void disown_chain(std::size_t container);

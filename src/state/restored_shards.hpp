@@ -23,6 +23,8 @@ class RestoredShards {
 
   /// Whether the commit has slices that have changed that container.
   bool has_slices_in(std::size_t container) const;
+  /// As in a Fingerprint, at the start of the phase.
+  std::uint64_t digest_of(std::size_t container) const;
 
   /// Some epochs, unless no container is to be dealt. It replaces the contents of those that are.
   void deal(Exchange& exchange, Store& store, Parts parts, std::vector<bool> is_dealt, Stage stage,

@@ -295,6 +295,7 @@ FirstContents Keeper::Restorer::agree_on_first_contents(const RestorePlan::Choic
 void Keeper::Restorer::adopt(const RestorePlan::Choice& choice) {
   committer_.go_on_with(choice, agree_on_first_contents(choice));
   store_.first_state = choice.first_state;
+  if (choice.source == Source::disk) store_.resumed_writer = choice.writer;
   // A job that goes on from a directory makes no commit of no phases. Its values are still the
   // first ones, since a process that had loaded others would have passed those on.
   if (choice.source == Source::disk && store_.first_state.serial == 0) {

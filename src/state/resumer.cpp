@@ -97,11 +97,9 @@ void Keeper::Resumer::run_to_the_end(Duration likely_cost,
     pace.note_stop({standing.work, standing.waiting, standing.snapshot_cost, standing.work_left,
                     standing.losses, has_notice, standing.age_of_notice});
     if (half_done_.slices_left() == 0) break;
-    job_.show_life_during([&] {
-      if (may_commit_) save_if_due(pace, CommitCost::parts_of(standing.bytes));
-      if (committer_.has_leavers() || (has_notice && !pace.is_end_worth_awaiting()))
-        let_leavers_go(committer_.has_leavers() || standing.has_leavers);
-    });
+    if (may_commit_) save_if_due(pace, CommitCost::parts_of(standing.bytes));
+    if (committer_.has_leavers() || (has_notice && !pace.is_end_worth_awaiting()))
+      let_leavers_go(committer_.has_leavers() || standing.has_leavers);
     heed_notice_after(standing);
   }
   commit_by(commit_phase, pace);
@@ -116,10 +114,8 @@ Standing Keeper::Resumer::begin(Duration likely_cost) {
     first.snapshot = mark->id;
     first.setting_of_snapshot = mark->half_done.setting;
   }
-  job_.show_life_during([&] {
-    slices_.describe_call(first);
-    unkept_at_start_ = digest_of_unkept();
-  });
+  slices_.describe_call(first);
+  unkept_at_start_ = digest_of_unkept();
   Standing standing = compare_notes(first);
   slices_.take_up_slices(standing);
   return standing;
@@ -217,17 +213,18 @@ bool Keeper::Resumer::has_order_dependent_updates() const {
 }
 
 void Keeper::Resumer::look_back(StopReport& report) {
-  job_.show_life_during([&] {
-    if (may_commit_) report.forbids_commits = digest_of_unkept() != unkept_at_start_;
-    for (const std::size_t container : contents_.containers())
-      report.bytes += contents_.parts()[container]->plain_bytes();
-    report.forbids_snapshots = may_take_snapshots_ && has_order_dependent_updates();
-    if (!may_take_snapshots_ || report.forbids_snapshots) return;
-    report.snapshot_cost = snapshots_.try_cost();
-    // So much work will be guarded by a snapshot, which then needs no epoch of its own.
-    report.has_digest = report.making + report.finishing >= least_work_for_a_digest;
-    if (report.has_digest) report.digest = contents_.digest();
-  });
+  if (may_commit_) {
+    report.forbids_commits =
+        store_.phase_without_room == committer_.phases() || digest_of_unkept() != unkept_at_start_;
+  }
+  for (const std::size_t container : contents_.containers())
+    report.bytes += contents_.parts()[container]->plain_bytes();
+  report.forbids_snapshots = may_take_snapshots_ && has_order_dependent_updates();
+  if (!may_take_snapshots_ || report.forbids_snapshots) return;
+  report.snapshot_cost = snapshots_.try_cost();
+  // So much work will be guarded by a snapshot, which then needs no epoch of its own.
+  report.has_digest = report.making + report.finishing >= least_work_for_a_digest;
+  if (report.has_digest) report.digest = contents_.digest();
 }
 
 Standing Keeper::Resumer::compare_notes(StopReport own) {
@@ -256,8 +253,8 @@ Standing Keeper::Resumer::compare_notes(StopReport own) {
   }
   if (standing.forbids_commits && std::exchange(may_commit_, false)) {
     tell(
-        "commits only at its end, since a container has changed before the call, or in it "
-        "something that the State does not keep");
+        "commits only at its end, since a process lacks the room, a container has changed before "
+        "the call, or in it something that the State does not keep");
   }
   may_take_snapshots_ = may_take_snapshots_ && may_commit_ && !standing.forbids_snapshots;
   if (!standing.stragglers.empty()) {
@@ -296,7 +293,7 @@ void Keeper::Resumer::save_if_due(CommitPace& pace, int trial_parts) {
 void Keeper::Resumer::commit_by(const std::function<void()>& commit, const CommitPace& pace) {
   std::optional<StopMark> mark;
   if (may_take_snapshots_ && pace.is_commit_worth_guarding())
-    job_.show_life_during([&] { mark = snapshots_.mark(half_done_, pace); });
+    mark = snapshots_.mark(half_done_, pace);
   snapshots_.drop();
   try {
     commit();

@@ -1,12 +1,14 @@
 #include "state/saver.hpp"
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <limits>
 #include <utility>
 
 #include "bootstrap/late_files.hpp"
 #include "os/text.hpp"
+#include "relay/updates/key.hpp"
 #include "state/same_files.hpp"
 #include "state/step_times.hpp"
 #include "state/tolerance.hpp"
@@ -39,6 +41,40 @@ std::size_t room_for(const HeldCommit& commit) {
   return bytes + bytes / 5;
 }
 
+/// What the first epoch of a commit adds up, beside the containers' figures.
+enum Rider : std::size_t {
+  leaves,
+  has_more_files,
+  hash_of_call,
+  is_amid_resumable_call,
+  follows_changes,
+  values_of_rank_0,
+  rider_count
+};
+using Riders = std::array<std::uint64_t, rider_count>;
+
+Riders riders_of(const Manifest& manifest, Rank rank, bool is_leaving) {
+  const CallRecord& call = manifest.call;
+  Riders own{};
+  own[leaves] = is_leaving ? 1 : 0;
+  own[has_more_files] = bootstrap::has_uncompared_files() ? 1 : 0;
+  own[hash_of_call] = detail::hash_key(call.end) + (call.is_resumable ? 1 : 0);
+  own[is_amid_resumable_call] = call.is_resumable && call.end > manifest.phases ? 1 : 0;
+  own[follows_changes] = call.follows_changes ? 1 : 0;
+  own[values_of_rank_0] = rank == 0 ? call.values : 0;
+  return own;
+}
+
+/// Processes that are to leave early may have given their calls another end.
+void agree_on_call(Manifest& manifest, const Riders& own, const Riders& sums) {
+  CallRecord& call = manifest.call;
+  call.follows_changes = sums[follows_changes] > 0;
+  call.values = sums[values_of_rank_0];
+  if (sums[hash_of_call] == own[hash_of_call] * static_cast<std::uint64_t>(manifest.ranks)) return;
+  call.is_resumable = sums[is_amid_resumable_call] > 0;
+  call.end = call.is_resumable ? manifest.phases + 1 : 0;
+}
+
 }  // namespace
 
 Saver::Saver(const Job& job, Store& store, Exchange& exchange)
@@ -53,12 +89,12 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
                         const std::function<void()>& free_older, bool is_leaving) {
   const Time began = Clock::now();
   StepTimes times;
-  // The low half counts leavers, and the high half those that have loaded more files.
-  constexpr std::uint64_t high_one = std::uint64_t{1} << 32;
-  std::uint64_t counts = (is_leaving ? 1 : 0) + (bootstrap::has_uncompared_files() ? high_one : 0);
-  std::vector<NewPiece> new_pieces = pieces_.agree(exchange_, started, parts, last, counts);
-  if (counts >= high_one) require_same_files(exchange_);
-  has_leavers_ = counts % high_one > 0;
+  const Riders own = riders_of(started.manifest, job_.rank(), is_leaving);
+  Riders sums = own;
+  std::vector<NewPiece> new_pieces = pieces_.agree(exchange_, started, parts, last, sums);
+  agree_on_call(started.manifest, own, sums);
+  if (sums[has_more_files] > 0) require_same_files(exchange_);
+  has_leavers_ = sums[leaves] > 0;
   if (has_leavers_) place_around_leavers(is_leaving);
   started.manifest.nodes = places_.nodes;
   times.note("comparing");

@@ -93,7 +93,7 @@ void Keeper::SliceLog::take_up_slices(const Standing& first) {
                    " again, without its committed slices, since ", difference);
   }
   if (!is_witness_alike_.has_value()) check_witness(committed().witness);
-  JobAccess{exchange_.job()}.show_life_during([this] { contents_.take_in_slices(exchange_); });
+  contents_.take_in_slices(exchange_);
   go_on_from_commit();
 }
 
@@ -146,12 +146,10 @@ std::uint64_t Keeper::SliceLog::count_updates_sent() const {
 void Keeper::SliceLog::check_witness(const WitnessSlice& witness) {
   if (witness.updates == 0) return;
   PartCopies starts;
-  JobAccess{exchange_.job()}.show_life_during([&] {
-    for (const std::size_t container : contents_.containers()) {
-      if (contents_.later().is_new_in_phase(container))
-        starts.emplace(container, *contents_.parts()[container]);
-    }
-  });
+  for (const std::size_t container : contents_.containers()) {
+    if (contents_.later().is_new_in_phase(container))
+      starts.emplace(container, *contents_.parts()[container]);
+  }
   const std::uint64_t sent_before = count_updates_sent();
   detail::Witness again{.drops_updates = true};
   const bool differs =

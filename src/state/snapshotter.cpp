@@ -146,17 +146,15 @@ Keeper::Snapshotter::Replay Keeper::Snapshotter::replay(
   const Time began = Clock::now();
   if (snapshot != nullptr) ++snapshot->replays;
 
-  job_.show_life_during([&] { load(snapshot); });
+  load(snapshot);
   make_again(committed, mark.half_done,
              {.ranks = mark.ranks, .lost = verdict.lost, .owner_rule = mark.owner_rule});
   struct {
     std::uint64_t digest;
     Duration time;
   } sums{0, Clock::now() - began};
-  job_.show_life_during([&] {
-    sums.digest = contents_.digest();
-    exchange_.add_up_words(std::as_writable_bytes(std::span{&sums, 1}));
-  });
+  sums.digest = contents_.digest();
+  exchange_.add_up_words(std::as_writable_bytes(std::span{&sums, 1}));
   if (sums.digest != mark.digest) {
     drop();
     throw ReplayDiffers{};

@@ -107,7 +107,7 @@ std::uint64_t State::phase() const {
 
 Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& body) {
   // Without a body, the call only tells the job where the phases end.
-  if (begin_call("run", body ? end : 0, false) == Status::failed) return Status::failed;
+  if (begin_call("run", {.end = body ? end : 0}) == Status::failed) return Status::failed;
   return repeat_until(end, [&](std::uint64_t current) {
     begin_body();
     try {
@@ -120,24 +120,22 @@ Status State::run(std::uint64_t end, const std::function<void(std::uint64_t)>& b
   });
 }
 
-Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable) {
-  require_no_slice(call);
-  if (is_in_body_) return refuse_in_body(call);
+Status State::begin_call(const char* name, const state::Call& call) {
+  require_no_slice(name);
+  if (is_in_body_) return refuse_in_body(name);
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
   // A plain loop may follow the program's own commits, to tell the job that none is left.
-  const bool counts_commits = is_resumable && !has_failed_ && phase() > restored_phases_;
+  const bool counts_commits = call.is_resumable && !has_failed_ && phase() > restored_phases_;
   const std::uint64_t reached = std::max(end_of_calls_, counts_commits ? phase() : 0);
-  if (end == 0) return Status::done;
-  if (end > reached) {
-    const state::Call begun{end, is_resumable};
-    keeper_->note_call(begun);
-    if (!may_repeat_work() || !keeper_->may_have_repeated(begun, end_of_calls_ == 0))
-      return Status::done;
-    return finish_phase_and([&] { keeper_->undo_what_was_repeated(begun, end_of_calls_ == 0); });
+  if (call.end == 0) return Status::done;
+  if (call.end > reached) {
+    bool must_meet = false;
+    const Status status = call_keeper([&] { must_meet = keeper_->note_call(call); });
+    return must_meet ? finish_phase_and([&] { keeper_->undo_what_was_repeated(call); }) : status;
   }
   return finish_phase_and([&] {
     throw MisuseError(
-        concat(call, ": this call ends with phase ", end - 1,
+        concat(name, ": this call ends with phase ", call.end - 1,
                ", so it can never run: earlier calls on this State go up to phase ", reached - 1,
                ". Phases count on from call to call, so one more is phase ", reached,
                ", with the end ", reached + 1, ". Leave out a call that is to run none"));
@@ -145,14 +143,14 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
 }
 
 Status state::StateAccess::begin_loop(State& state, std::uint64_t end, bool is_resumable) {
-  const Status status =
-      state.begin_call(is_resumable ? "run_resumable" : "phases", end, is_resumable);
-  if (!is_resumable) state.keeper_->note_that_call_may_break_off();
-  return status;
+  return state.begin_call(is_resumable ? "run_resumable" : "phases",
+                          {end, is_resumable, /*may_break_off=*/!is_resumable});
 }
 
-bool State::may_repeat_work() const {
-  return !has_failed_ && phase() > 0 && phase() == restored_phases_;
+void state::StateAccess::leave_body(State& state) {
+  State* const last = state.store_.state;
+  if (last == nullptr || !std::exchange(last->is_in_body_, false)) return;
+  if (!last->updates_.job().failure()) last->keeper_->note_break();
 }
 
 Status State::repeat_until(std::uint64_t end, const PhaseRunner& run_phase) {
@@ -180,7 +178,7 @@ Status State::end_body() {
 
 Status State::run_chosen(Phase chosen, const PhaseRunner& run_phase) {
   const std::uint64_t number = chosen.number;
-  if (begin_call("run_resumable", number + 1, true) == Status::failed || has_failed_)
+  if (begin_call("run_resumable", {number + 1, true}) == Status::failed || has_failed_)
     return Status::failed;
   if (phase() < number) {
     return finish_phase_and([&] {
@@ -193,7 +191,7 @@ Status State::run_chosen(Phase chosen, const PhaseRunner& run_phase) {
 }
 
 Status State::run_chosen(Until chosen, const PhaseRunner& run_phase) {
-  if (begin_call("run_resumable", chosen.end, true) == Status::failed) return Status::failed;
+  if (begin_call("run_resumable", {chosen.end, true}) == Status::failed) return Status::failed;
   return repeat_until(chosen.end, run_phase);
 }
 
@@ -251,6 +249,10 @@ void State::require_restore(const char* call) const {
 Status State::finish_phase_and(const std::function<void()>& step) {
   store_.has_run_to_the_end = false;
   has_failed_ = has_failed_ || updates_.finish() == Status::failed;
+  return call_keeper(step);
+}
+
+Status State::call_keeper(const std::function<void()>& step) {
   try {
     if (has_failed_) throw state::EpochFailed{};
     const detail::OwnWork own;
@@ -268,6 +270,11 @@ Status State::finish_phase_and(const std::function<void()>& step) {
       // The agent is about to tell of that loss. If this side regroups, its restore aborts.
       state::JobAccess{updates_.job()}.interrupt(
           "the rest of the job has taken its directory over");
+      state::await_failure(updates_.job());
+    } else if (keeper_->finds_a_stray_claim()) {
+      store_.untold_error = nullptr;
+      state::JobAccess{updates_.job()}.interrupt(
+          "another job has restored from the directory and ended, so this one takes it back");
       state::await_failure(updates_.job());
     } else if (state::abort_for(updates_.job(), state::describe_exception())) {
       store_.untold_error = nullptr;

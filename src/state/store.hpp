@@ -61,6 +61,31 @@ struct Call {
   /// It runs no phase from this one on.
   std::uint64_t end = 0;
   bool is_resumable = false;
+  /// Another call with the same end may then follow.
+  bool may_break_off = false;
+};
+
+/// A container that the program has changed or opened between its restore and its first loop.
+struct Preset {
+  std::uint64_t container = 0;
+  /// As in a Fingerprint, when that loop began.
+  std::uint64_t digest = 0;
+};
+
+/// What a retry needs in order to tell what it has repeated: see repeats.hpp.
+struct CallRecord {
+  /// Of the call that has committed the last phase. The end is 0 if the program did that.
+  std::uint64_t end = 0;
+  bool is_resumable = false;
+  /// The checksum of the values when that call began.
+  std::uint64_t values = 0;
+  /// The program has ever updated or opened a container outside its calls.
+  bool follows_changes = false;
+  std::vector<Preset> presets = {};
+
+  static auto fields(auto& self) {
+    return std::tie(self.end, self.is_resumable, self.values, self.follows_changes, self.presets);
+  }
 };
 
 static_assert(std::has_unique_object_representations_v<Piece> &&
@@ -103,14 +128,13 @@ struct Manifest {
   std::vector<LaterContainer> later = {};
   /// On how many its pieces were placed. It is not written to disk.
   int nodes = 0;
-  /// Of the call whose loop has committed its last phase. Its end is 0 if the program did that.
-  Call call = {};
+  CallRecord call = {};
 
   static auto fields(auto& self) {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
                     self.names, self.operations, self.value_names, self.pieces, self.is_plain,
-                    self.later, self.nodes, self.call.end, self.call.is_resumable);
+                    self.later, self.nodes, self.call);
   }
 
   /// Its place among the containers.
@@ -257,6 +281,9 @@ struct Store {
   Manifest first_state;
   /// By container.
   std::map<std::size_t, SavedTable> tables;
+  /// What this process's parts took at the last commit or restore, and the job's size then.
+  std::uint64_t bytes_of_parts = 0;
+  Rank sharers = 0;
   SpareBuffers spares;
   LossRate losses;
   /// Of the last phase that has ended in commit(), without that.
@@ -264,12 +291,22 @@ struct Store {
   /// Of the last call of run_resumable(): its phase, and as in Standing.
   std::uint64_t phase_of_last_call = 0;
   std::uint64_t changed_before_last_call = 0;
+  /// Of the last loop that the program has broken out of.
+  std::uint64_t end_of_broken_loop = 0;
   /// A replay of slices has come out otherwise, so snapshots are of no use to this program.
   bool has_failed_replay = false;
   /// One has taken most of the time that its slices had, so they are of none to that phase.
   std::optional<std::uint64_t> phase_of_dear_replay;
+  /// In that phase, it has been refused the memory for a commit of slices.
+  std::optional<std::uint64_t> phase_without_room;
   /// The directory's claim is one of these, unless another job or side has taken it.
   std::vector<Claim> claims;
+  /// In rank 0: see ClaimFolder::hold().
+  os::Descriptor held_claim;
+  /// Of the directory's commit that this job has gone on from.
+  Claim resumed_writer = no_claim;
+  /// The last that another job had left behind, and that has cost this one a phase.
+  Claim stray_claim = no_claim;
   /// How many have begun. Only the State of the last may go on, since each frees what is older.
   std::uint64_t restores = 0;
   /// An error of this process's that the job has not been told of, because a loss came first.

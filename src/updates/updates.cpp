@@ -207,7 +207,7 @@ bool Updates::needs_same_owners() const {
     for (const Chute* const chute : each->chutes_) {
       const detail::KeptPart* const part = chute->kept_part_;
       if (part == nullptr || (each == this && !part->is_scratch)) continue;
-      if (part->follows_map && !part->is_as_made()) return true;
+      if (part->follows_map && (part->was_owner_asked.is_set() || !part->is_as_made())) return true;
     }
   }
   return false;

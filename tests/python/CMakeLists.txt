@@ -2,6 +2,7 @@
 find_package(Python REQUIRED COMPONENTS Interpreter)
 
 foreach(name collectives conveyor counters failures formats graphs interpreter loops merging records resume state
+             recovery repeats
              troubles exit_code folders owners builds results slice_call starts
              keys loaded_files slice_threads)
   add_python_test(python.test_${name} ${name}_test.py ARGS -v PYTHON Python::Interpreter

@@ -91,7 +91,32 @@ class Fence(CaseTest):
         self.assertEqual(self.contents(), left)
         self.assertEqual(self.phases(0), ["restored 10"])
 
-    def test_nor_can_its_survivors_put_back_what_they_hold(self):
+    def test_one_that_has_ended_without_a_commit_has_overtaken_nobody(self):
+        for variables in [{}, {"LOSE_ONE": "1"}]:
+            shutil.rmtree(self.directory, ignore_errors=True)
+            with self.held_job(2, 5, "WAIT_IN_PHASE_3", **variables) as later:
+                self.assertEqual(self.phases(0), ["restored 3"])
+            self.assertEqual(later[-1], "committed 5", later)
+            self.assertEqual(self.phases(0), ["restored 5"])
+
+    def assert_gives_way_to_a_live_job(self, where):
+        release = self.folder / "release-second"
+        with contextlib.ExitStack() as stack:
+            with self.held_job(1, 4, where) as later:
+                second = stack.enter_context(started(command(1, "phases", self.directory, 4),
+                                                     {"WAIT_IN_PHASE_3": str(release)}))
+                self.assertIn("waiting\n", second.stdout)
+                left = self.contents()
+            self.assert_all_fail(later, 1, "aborted: .*taken over by another job")
+            self.assertEqual(self.contents(), left)
+            release.touch()
+            self.assertIn("committed 4\n", second.stdout)
+            finish(second)
+
+    def test_but_one_that_is_still_there_has(self):
+        self.assert_gives_way_to_a_live_job("WAIT_IN_PHASE_3")
+
+    def test_the_survivors_of_an_overtaken_job_do_not_put_back_what_they_hold(self):
         with self.held_job(2, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1") as later:
             self.assertEqual(self.phases(10)[-1], "committed 10")
             left = self.contents()
@@ -136,10 +161,7 @@ class Fence(CaseTest):
 
     def test_a_commit_that_a_restore_has_ruled_out_is_never_published(self):
         self.phases(3)
-        with self.held_job(1, 4, "WAIT_TO_PUBLISH") as later:
-            self.assertEqual(self.phases(0), ["restored 3"])
-        self.assert_all_fail(later, 1, "aborted: .*taken over by another job")
-        self.assertEqual(self.phases(0), ["restored 3"])
+        self.assert_gives_way_to_a_live_job("WAIT_TO_PUBLISH")
 
     def test_another_program_does_not_stop_the_job(self):
         with self.held_job(1, 4, "WAIT_IN_PHASE_3") as later:

@@ -2,6 +2,7 @@
 
 import signal
 import sys
+import time
 import unittest
 from pathlib import Path
 
@@ -36,6 +37,15 @@ class LastCommit(DrainTest):
     def test_even_if_the_program_ignores_that_it_failed(self):
         self.assert_the_rest_have_all_keys("careless")
 
+    def test_a_notice_after_the_last_recovery_fails_nothing(self):
+        self.start_story("afterwards", 3)
+        self.send(signal.SIGTERM, [2])
+        # An agent gathers notices for half a second.
+        time.sleep(2)
+        self.release()
+        self.assertEqual(set(self.finish().values()), {0}, self.log)
+        self.assertEqual(self.kept_by(range(3)), 1000, self.log)
+
 
 class NoRoom(DrainTest):
     def assert_is_refused(self, story, **environment):
@@ -52,6 +62,9 @@ class NoRoom(DrainTest):
 
     def test_in_the_first_phase(self):
         self.assert_is_refused("first-phase", RELAY_COMMIT_INTERVAL_S="0")
+
+    def test_if_the_shards_fit_but_the_tables_would_not(self):
+        self.assert_is_refused("zeros")
 
     def test_between_two_runs_and_the_heirs_keep_nothing_of_it(self):
         self.assert_is_refused("between-runs")

@@ -86,6 +86,9 @@ class StartsAgain(HalfTest):
     def test_after_slices_have_changed_scratch_values_that_own_memory(self):
         self.assert_gives("filter", SLICES // 2, LOSSES=1)
 
+    def test_if_a_process_has_no_room_to_commit_slices_and_that_costs_nobody(self):
+        self.assertIn("no room to commit slices", self.assert_gives("cramped", SLICES + 5).stderr)
+
     def test_a_retry_that_lacks_an_update_from_before_the_call_is_refused(self):
         for story in ["beside after", "beside value-after"]:
             self.assertIn("has not made that change again", self.tell(story, LOSSES=1).stdout)

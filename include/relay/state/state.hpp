@@ -31,6 +31,7 @@ namespace relay {
 
 namespace state {
 class Keeper;
+struct Call;
 struct StateAccess;
 }  // namespace state
 
@@ -142,9 +143,7 @@ class State {
   Status run_chosen(Until chosen, const PhaseRunner& run_phase);
   /// Restores if need be, for a call that runs no phase from `end` on. Refuses one that can never
   /// run any.
-  Status begin_call(const char* call, std::uint64_t end, bool is_resumable);
-  /// It has restored some phases, and has committed none since.
-  bool may_repeat_work() const;
+  Status begin_call(const char* name, const state::Call& call);
   Status repeat_until(std::uint64_t end, const PhaseRunner& run_phase);
   Status commit_by(const char* call, const std::function<void()>& step);
   Status run_feed(const detail::Feed& feed);
@@ -153,6 +152,8 @@ class State {
   void require_no_slice(const char* call) const;
   void require_restore(const char* call) const;
   Status finish_phase_and(const std::function<void()>& step);
+  /// An exception from that step fails the job.
+  Status call_keeper(const std::function<void()>& step);
 
   state::Store& store_;
   Updates& updates_;

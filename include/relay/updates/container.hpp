@@ -123,11 +123,15 @@ class Container {
   /// sure to see them once this has returned.
   void update_here(auto make) { in_place_.apply(make); }
 
-  Rank owner(const Key& key) const { return part_.place_of(key).owner; }
+  Rank owner(const Key& key) const {
+    kept_.was_owner_asked.set();
+    return part_.place_of(key).owner;
+  }
 
   /// This process's part. It changes only inside this process's own calls during a phase.
   Part& local() {
     kept_.lend<Value>();
+    kept_.was_opened.set();
     return part_;
   }
   const Part& local() const {
@@ -280,13 +284,14 @@ class Container {
     if (!replicas_->goes_to_owner()) [[unlikely]] {
       return count_at_any_target<MayWait>(key, amount);
     }
-    return count_alone<MayWait>(key, amount, owner(key));
+    return count_alone<MayWait>(key, amount, part_.place_of(key).owner);
   }
 
   template <bool MayWait>
   [[gnu::noinline]] bool count_at_any_target(const Key key, const Argument amount) {
-    if (chute_.is_witnessed()) return count_alone<MayWait>(key, amount, owner(key));
-    return count_alone<MayWait>(key, amount, replicas_->target_of(key, amount, owner(key)));
+    if (chute_.is_witnessed()) return count_alone<MayWait>(key, amount, part_.place_of(key).owner);
+    return count_alone<MayWait>(key, amount,
+                                replicas_->target_of(key, amount, part_.place_of(key).owner));
   }
 
   template <bool MayWait>
@@ -316,7 +321,7 @@ class Container {
       chute_.updates().serve();
     }
     const auto alone = std::bit_cast<Key>(word);
-    return count_alone<MayWait>(alone, 1, owner(alone));
+    return count_alone<MayWait>(alone, 1, part_.place_of(alone).owner);
   }
 
   template <bool MayWait>

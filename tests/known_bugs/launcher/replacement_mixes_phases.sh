@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Promise (docs/guarantees.md): a loss changes no result. One phase comes before the program's
-# run_with_recovery, in which a process is killed and replaced.
+# Promise (docs/guarantees.md): a loss changes no result. The program regroups by itself, and a
+# process is killed and replaced in its second sample.
 # shellcheck disable=SC1091,SC2154
 source "$(dirname "$0")/common.bash"
 cat >case.py <<'END'
@@ -15,8 +15,13 @@ def count(job, sample):
     for total in counts.local_entries()[1]:
         print(sample, total, flush=True)
 job = relay.Job.join()
-count(job, 1)
-job.run_with_recovery(lambda job: count(job, 100))
+for sample in (1, 100):
+    while True:
+        try:
+            count(job, sample)
+            break
+        except relay.JobFailed:
+            job = job.regroup()
 END
 launch 60 -n 4 --emulate-nodes 4 --restart "$1" case.py >out
 awk '$2 != 1200 * $1' out | grep . && verdict 1 "BUG: a phase was done with a wrong total"

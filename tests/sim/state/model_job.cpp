@@ -200,11 +200,6 @@ std::vector<std::uint64_t>& Job::claims_heard() {
   return process_->claims_heard;
 }
 
-/// The model has no pause limit.
-void Job::show_life_during(const std::function<void()>& work) {
-  work();
-}
-
 std::atomic<bool>* Job::work_flag() const {
   return nullptr;
 }

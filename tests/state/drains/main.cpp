@@ -1,9 +1,11 @@
 // state-drains GATES STORY waits for a drain at one moment, as ../../launcher/gated.py holds it.
 //   last-commit   In the last phase of its own loop. It uses its part after the attempt.
 //   careless      The same, but it ignores what that commit returns.
+//   afterwards    After run_with_recovery(), before a last collective.
 //   first-phase   In its first phase, of which slices are committed.
 //   between-runs  Between two calls of run().
-// In the last two, hosts 0 to 2 have little room for a hand-over, and host 0 has the least.
+//   zeros         The same, with a table whose commit takes next to no room.
+// In the last three, hosts 0 to 2 have little room for a hand-over, and host 0 has the least.
 // Their retries wait at a second gate.
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -42,7 +44,7 @@ class Program {
       : gates_(std::move(gates)), story_(std::move(story)) {}
 
   int run() {
-    const bool is_small = story_ == "last-commit" || story_ == "careless";
+    const bool is_small = story_ == "last-commit" || story_ == "careless" || story_ == "afterwards";
     const auto failure = job_.run_with_recovery([&](relay::Job& /*job*/) {
       if (is_small) return count();
       limit_room(RLIM_INFINITY);
@@ -52,6 +54,10 @@ class Program {
       return status;
     });
     limit_room(RLIM_INFINITY);
+    if (story_ == "afterwards") {
+      wait_at_gate();
+      if (relay::Collectives{job_}.barrier() == Status::failed) return 1;
+    }
     if (failure) fmt::print("failed: {}\n", failure->message);
     if (!failure) fmt::print("kept {} in generation {}\n", kept_, job_.generation());
     return failure ? 1 : 0;
@@ -79,7 +85,7 @@ class Program {
     relay::State state{checkpoints_, updates};
     if (state.restore() == Status::failed) return Status::failed;
     while (state.phase() < 2) {
-      if (state.phase() == 1) wait_at_gate();
+      if (state.phase() == 1 && story_ != "afterwards") wait_at_gate();
       for (std::uint64_t key = job_.rank(); key < keys; key += job_.size()) counts.add(key, 1);
       if (state.commit() == Status::failed && story_ != "careless") return Status::failed;
     }
@@ -92,14 +98,16 @@ class Program {
     relay::Updates updates{job_};
     relay::Array<std::uint64_t> table{updates, large_entries};
     relay::State state{checkpoints_, updates};
-    const auto noise = [](std::uint64_t index) { return relay::detail::hash_key(index + 1); };
+    const auto noise = [is_zero = story_ == "zeros"](std::uint64_t index) {
+      return is_zero ? 0 : relay::detail::hash_key(index + 1);
+    };
     if (story_ == "first-phase") table.local().fill(noise);
     if (state.restore() == Status::failed) return Status::failed;
     while (job_.generation() > 0 && is_gate_shut("retrying")) {
       if (job_.failure()) return Status::failed;
       std::this_thread::sleep_for(std::chrono::milliseconds{10});
     }
-    if (story_ == "between-runs") {
+    if (story_ != "first-phase") {
       if (state.run(1, [&](std::uint64_t) { table.local().fill(noise); }) == Status::failed)
         return Status::failed;
       wait_at_gate();

@@ -11,6 +11,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <map>
+#include <new>
 #include <optional>
 #include <string>
 #include <utility>
@@ -339,6 +340,19 @@ class Attempt {
     report(excess);
   }
 
+  /// Rank 1 is refused memory in each commit of slices. The result includes the job's size.
+  void cramped() {
+    FlawedMap counts{updates_};
+    relay::detail::KeptPart& kept = counts.kept_part();
+    relay::State state{checkpoints_, updates_};
+    kept.save = [&, save = kept.save](std::size_t shard, std::size_t shards, auto& bytes) {
+      if (job_.rank() == 1 && made_ > 0 && made_ < slices / job_.size()) throw std::bad_alloc{};
+      save(shard, shards, bytes);
+    };
+    resume(state, 0, [&](Word slice) { counts.add(slice, 1); });
+    report(total(counts.local()) + job_.size());
+  }
+
   void flaw() {
     FlawedMap counts{updates_};
     relay::detail::KeptPart& kept = counts.kept_part();
@@ -410,6 +424,7 @@ int run(relay::Job& job, relay::Checkpoints& checkpoints, const std::string& sto
       {"struck-off", &Attempt::struck_off},
       {"witnessed", &Attempt::witnessed},
       {"witnessed-later", &Attempt::witnessed_later},
+      {"cramped", &Attempt::cramped},
       {"spread", &Attempt::spread},
       {"constant", &Attempt::constant},
       {"repeated", &Attempt::repeated}};

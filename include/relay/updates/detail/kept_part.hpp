@@ -30,6 +30,21 @@ namespace relay::detail {
 
 [[noreturn]] void reject_use_of_closed_part();
 
+/// Any thread may set it, at little cost once it is set.
+class Mark {
+ public:
+  void set() const {
+    if (!is_set()) std::atomic_ref{is_set_}.store(true, std::memory_order_relaxed);
+  }
+  void clear() const {
+    if (is_set()) std::atomic_ref{is_set_}.store(false, std::memory_order_relaxed);
+  }
+  bool is_set() const { return std::atomic_ref{is_set_}.load(std::memory_order_relaxed); }
+
+ private:
+  mutable bool is_set_ = false;
+};
+
 struct KeptPart {
   /// Takes the container's options, and places its keys as those of the others of its Updates are.
   void enter(const UpdateOptions& options, const SharedPartitionMap& map) {
@@ -79,7 +94,8 @@ struct KeptPart {
   std::function<std::uint64_t()> slot_order = [] { return 0; };
   /// How many this process has.
   std::function<std::uint64_t()> entries = [] { return 0; };
-  /// The sum of a hash of each of those, with its key. Opaque values count as changed since the
+  std::function<std::uint64_t()> memory_bytes = [] { return 0; };
+  /// The sum of a hash of each entry, with its key. Opaque values count as changed since the
   /// last call, once they have been lent.
   std::function<std::uint64_t()> digest;
   /// Only for those.
@@ -90,6 +106,10 @@ struct KeptPart {
   bool is_changed_only_by_updates = false;
   /// Set while it holds half of a phase, from a commit that lacks that phase's start.
   mutable std::optional<std::uint64_t> sent_when_closed;
+  /// The program has got a reference that it can write through, since the last commit or restore.
+  Mark was_opened;
+  /// It has asked who owns a key, and may rely on the answer.
+  Mark was_owner_asked;
   /// If so, follow() loses nothing.
   std::function<bool()> is_as_made;
   /// Places keys by that map from now on. If that changes an owner, what the part holds is void.
@@ -148,6 +168,8 @@ KeptPart describe_part(Part& part, const auto& chute) {
   kept.follows_map = !IsArrayPart<Part>;
   kept.follow = [&part](const SharedPartitionMap& map) { part.follow(map); };
   kept.entries = [&part] { return part.size(); };
+  if constexpr (requires { part.memory_bytes(); })
+    kept.memory_bytes = [&part] { return part.memory_bytes(); };
   kept.is_as_made = [&part] { return is_as_made(part); };
   using Value = typename Part::Value;
   kept.is_digest_exact = std::is_empty_v<Value> || has_exact_digest<Value>();
