@@ -89,7 +89,9 @@ constexpr RecordLayout with_values_of(RecordLayout layout) {
 }
 
 template <typename T>
-std::vector<T> take_column(const Bytes& column, std::size_t count) {
+std::vector<T> take_column(Bytes&& given, std::size_t count) {
+  // It is freed before the next column is taken.
+  const Bytes column = std::move(given);
   std::vector<T> values(count);
   Reader reader{column};
   if constexpr (std::same_as<T, bool>) {
@@ -110,10 +112,10 @@ class SavedContainer {
   std::size_t parts() const { return parts_; }
 
   SavedPart<Key, Value> read(std::size_t part) const {
-    const detail::Columns columns = detail::read_columns(*commit_, number_, layout_, part);
+    detail::Columns columns = detail::read_columns(*commit_, number_, layout_, part);
     const std::size_t count = columns.keys.size() / sizeof(Key);
-    return {detail::take_column<Key>(columns.keys, count),
-            detail::take_column<Value>(columns.values, count)};
+    return {detail::take_column<Key>(std::move(columns.keys), count),
+            detail::take_column<Value>(std::move(columns.values), count)};
   }
 
   /// Calls visit(key, value) for every entry, or visit(key) for a set. It holds one part at a time.

@@ -5,7 +5,8 @@
 **How it shows.** A plain file such as `commit-of-run7.tar` stops `relay inspect` and `Results` for its whole directory.
 Both fail with "Not a directory".
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`folders_with_commits` takes every such name for a folder. It should skip what is none.
+**Cause.** `folders_with_commits` took every such name for a folder.
 
-**Case.** `tests/known_bugs/state/archive_hides_commits.sh`.
+**Fix.** It skips what is no directory, such as a file or a link that leads nowhere.
+
+**Test.** `test_a_file_that_is_named_like_a_folder_of_commits_hides_none` in `tests/results/results_test.py`. **Cost:** none.

@@ -1,5 +1,6 @@
 // The reader of commits on disk, for relay/results.py.
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <string>
@@ -36,15 +37,17 @@ Table read_part(const CommitReader& commit, std::size_t container, std::size_t p
     table.values = elements_of_bytes(std::move(values));
     return table;
   }
-  Bytes elements;
-  elements.reserve(values.size());
+  // The elements move up to where the counts were.
   std::vector<std::int64_t> offsets{0};
+  offsets.reserve(table.keys.bytes.size() / key_bytes + 1);
   for (detail::Reader lists{values}; !lists.empty();) {
     const auto count = lists.take<std::int64_t>();
-    elements.append(lists.take_bytes(count * element_bytes));
+    const std::string_view elements = lists.take_bytes(count * element_bytes);
+    std::memmove(&values[offsets.back() * element_bytes], elements.data(), elements.size());
     offsets.push_back(offsets.back() + count);
   }
-  table.values = elements_of_bytes(std::move(elements));
+  values.resize(offsets.back() * element_bytes);
+  table.values = elements_of_bytes(std::move(values));
   table.offsets = elements_of(std::move(offsets));
   return table;
 }

@@ -1,21 +1,23 @@
 """NumPy's dtype for a type as a commit records it: see description_of() in the C++ library."""
 
 import re
-from typing import Any, Iterator, Optional
+from typing import Iterator, Optional
 from urllib.parse import unquote
 
 import numpy as np
 
 _PLAIN = {"bool": "?", "char": "S1",
-          "St7complexIfE{64 bits}": "c8", "St7complexIdE{128 bits}": "c16"}
+          "St7complexIfE{64 bits}": "c8", "St7complexIdE{128 bits}": "c16",
+          "PFvReE{128 bits}": "g", "St7complexIeE{256 bits}": "G", "PFvRDF16_E{16 bits}": "f2",
+          # Integers of 128 bits are rows of two words, the low one first, as a map's keys are.
+          "PFvRoE{128 bits}": "(2,)u8", "PFvRnE{128 bits}": "(2,)i8"}
 # Stands for the field without a name, in which a container of Python's has a value that it pads.
 _PADDED = " "
 
 
-def array_of(buffer: Any, dtype: np.dtype) -> np.ndarray:
-    """Without a copy, unless there is padding to drop."""
-    array = np.frombuffer(buffer, dtype)
-    return np.ascontiguousarray(array[_PADDED]) if dtype.names == (_PADDED,) else array
+def unpadded(dtype: np.dtype) -> np.dtype:
+    """The reader drops the rest."""
+    return dtype[_PADDED] if dtype.names == (_PADDED,) else dtype
 
 
 def dtype_of(text: str) -> Optional[np.dtype]:
@@ -37,7 +39,9 @@ def dtype_of(text: str) -> Optional[np.dtype]:
 
 def sizes_of(text: str) -> set[int]:
     """In bytes. Several if that depends on a struct's alignment, and none if nothing is known."""
-    return {size for size, _ in _sizes_and_alignments(text)}
+    dtype = dtype_of(text)
+    own = set() if dtype is None else {unpadded(dtype).itemsize}
+    return own | {size for size, _ in _sizes_and_alignments(text)}
 
 
 def _sizes_and_alignments(text: str) -> set[tuple[int, int]]:
@@ -53,6 +57,8 @@ def _sizes_and_alignments(text: str) -> set[tuple[int, int]]:
     dtype = dtype_of(text)
     if dtype is None:
         return set()
+    if text.startswith("PFvR"):
+        return {(dtype.itemsize, dtype.itemsize)}
     if dtype.kind != "V":
         return {(dtype.itemsize, dtype.alignment)}
     return {(dtype.itemsize, 1 << bit) for bit in range(32) if dtype.itemsize % (1 << bit) == 0}

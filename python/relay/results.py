@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from relay import _native  # type: ignore[attr-defined]
-from relay._stored_types import array_of, dtype_of, sizes_of
+from relay._stored_types import dtype_of, sizes_of, unpadded
 from relay.counters import Entries
 from relay.errors import MisuseError
 from relay.lists import ListEntries
@@ -55,7 +55,8 @@ class SavedContainer:
         layout = self._layout
         table = self._commit.read(self._number, range(len(self))[operator.index(part)],
                                   *layout.sizes())
-        keys, values = array_of(table.keys, layout.key), array_of(table.values, layout.element)
+        keys = np.frombuffer(table.keys, layout.key)
+        values = np.frombuffer(table.values, layout.element)
         if layout.has_lists:
             return ListEntries(keys, np.frombuffer(table.offsets, np.int64), values)
         return Entries(keys, values)
@@ -137,7 +138,7 @@ def _layout_of(description: str) -> Optional[_Layout]:
     key, element = dtype_of(types.key), dtype_of(types.element)
     if key is None or element is None:
         return None
-    return _Layout(types.is_array, key, element, types.has_lists)
+    return _Layout(types.is_array, unpadded(key), unpadded(element), types.has_lists)
 
 
 def _may_have(description: str, layout: _Layout) -> bool:

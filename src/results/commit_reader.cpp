@@ -8,6 +8,7 @@
 #include "os/text.hpp"
 #include "os/url.hpp"
 #include "results/container_type.hpp"
+#include "results/padding.hpp"
 #include "results/part_builder.hpp"
 #include "state/launch_settings.hpp"
 #include "updates/label_of_sets.hpp"
@@ -98,7 +99,11 @@ std::vector<fs::path> folders_with_commits(const fs::path& directory) {
     throw Error(concat(directory.string(), " is no directory"));
   std::vector<fs::path> folders{directory};
   for (const std::string& name : os::list_folder(directory)) {
-    if (name.starts_with(Directory::prefix_of_named) || state::is_subfolder_of_unnamed(name))
+    if (!name.starts_with(Directory::prefix_of_named) && !state::is_subfolder_of_unnamed(name))
+      continue;
+    // Such as an archive of one. What can't be examined is left in, to be reported.
+    std::error_code unknown;
+    if (fs::is_directory(directory / name, unknown) || unknown == std::errc::permission_denied)
       folders.push_back(directory / name);
   }
   std::erase_if(folders, [](const fs::path& one) { return Directory{one}.highest_serial() == 0; });
@@ -201,26 +206,33 @@ void CommitReader::require_newest() const {
 
 void CommitReader::for_each_section(std::size_t container, std::size_t part,
                                     const SectionVisitor& visit) const {
-  if (part >= parts())
-    throw MisuseError(concat("there is no part ", part, ": the commit has ", parts()));
   const Manifest& manifest = written_.manifest;
-  const std::size_t place = place_of(written_, container);
-  const state::PieceRange chain = chain_of(manifest.pieces, place, state::Stage::with_slices);
-  for (std::size_t piece = chain.first; piece < chain.end(); ++piece) {
+  for (const state::ShardId shard : shards_of(container, part)) {
     const auto pass_on = [&](Section kind, std::string_view plain) {
-      visit(manifest.pieces[piece].depth == 0, kind, plain);
+      visit(manifest.pieces[manifest.piece_of(shard)].depth == 0, kind, plain);
       return true;
     };
-    const state::ShardId first = manifest.first_shard(static_cast<Rank>(part), piece);
-    for (state::ShardId shard = first; shard < first + state::shards_per_part; ++shard) {
-      const detail::Bytes bytes = read_shard(shard);
-      manifest.is_plain ? pass_on(Section::entries, bytes)
-                        : detail::for_each_section(bytes, pass_on);
-    }
+    const detail::Bytes bytes = read_shard(shard);
+    manifest.is_plain ? pass_on(Section::entries, bytes) : detail::for_each_section(bytes, pass_on);
   }
 }
 
-detail::Columns CommitReader::read(std::size_t container, const RecordLayout& layout,
+std::vector<state::ShardId> CommitReader::shards_of(std::size_t container, std::size_t part) const {
+  if (part >= parts())
+    throw MisuseError(concat("there is no part ", part, ": the commit has ", parts()));
+  const Manifest& manifest = written_.manifest;
+  const state::PieceRange chain =
+      chain_of(manifest.pieces, place_of(written_, container), state::Stage::with_slices);
+  std::vector<state::ShardId> shards;
+  for (std::size_t piece = chain.first; piece < chain.end(); ++piece) {
+    const state::ShardId first = manifest.first_shard(static_cast<Rank>(part), piece);
+    for (std::size_t next = 0; next < state::shards_per_part; ++next)
+      shards.push_back(first + next);
+  }
+  return shards;
+}
+
+detail::Columns CommitReader::read(std::size_t container, const RecordLayout& wanted,
                                    std::size_t part) const {
   const std::vector<state::Piece>& pieces = written_.manifest.pieces;
   const state::PieceRange chain =
@@ -231,6 +243,8 @@ detail::Columns CommitReader::read(std::size_t container, const RecordLayout& la
       written_.manifest.is_plain || chain.count == 0
           ? stored
           : std::min(pieces[chain.first].plain_bytes, most_reserved_per_stored_byte * stored);
+  const std::optional<ContainerType> type = ContainerType::parse(info.type);
+  const RecordLayout layout = type ? type->layout().value_or(wanted) : wanted;
   PartBuilder builder{layout, plain / parts() * 9 / 8};
   for_each_section(container, part,
                    [&](bool is_of_first_piece, Section kind, std::string_view bytes) {
@@ -238,6 +252,7 @@ detail::Columns CommitReader::read(std::size_t container, const RecordLayout& la
                    });
   detail::Columns columns = std::move(builder).finish();
   mend_bools(info, layout, columns.values);
+  drop_padding(layout, wanted, columns);
   return columns;
 }
 

@@ -44,12 +44,15 @@ class CommitReader {
       std::function<void(bool is_of_first_piece, Section kind, std::string_view plain)>;
   /// In the order of the chain. It takes any number below Manifest::containers.
   void for_each_section(std::size_t container, std::size_t part, const SectionVisitor& visit) const;
-  detail::Columns read(std::size_t container, const RecordLayout& layout, std::size_t part) const;
+  /// In the same order.
+  std::vector<state::ShardId> shards_of(std::size_t container, std::size_t part) const;
+  detail::Bytes read_shard(state::ShardId shard) const;
+  /// Keys and elements that are stored wider than they are `wanted` lose their ends.
+  detail::Columns read(std::size_t container, const RecordLayout& wanted, std::size_t part) const;
   void require_both_manifests() const;
 
  private:
   void require_newest() const;
-  detail::Bytes read_shard(state::ShardId shard) const;
 
   state::Directory directory_;
   state::WrittenCommit written_;

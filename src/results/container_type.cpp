@@ -32,21 +32,6 @@ std::size_t take_last_number(std::string_view& text) {
   return number <= most_bytes ? number : 0;
 }
 
-/// 0 if it can't be told.
-std::size_t bytes_of(std::string_view type) {
-  std::size_t count = 1;
-  while (take_suffix(type, "]")) {
-    count *= take_last_number(type);
-    if (!take_suffix(type, "[") || count > most_bytes) return 0;
-  }
-  if (take_suffix(type, " bits}")) return count * (take_last_number(type) / CHAR_BIT);
-  // An enum has its integer there.
-  if (take_suffix(type, "}")) type.remove_prefix(type.rfind('{') + 1);
-  if (type == "bool" || type == "char") return count;
-  const std::size_t bits = take_last_number(type);
-  return type == "int" || type == "uint" || type == "float" ? count * (bits / CHAR_BIT) : 0;
-}
-
 /// Takes up to the first semicolon outside all braces, and that too. Empty if there is none.
 std::string_view take_field(std::string_view& fields) {
   int depth = 0;
@@ -83,6 +68,20 @@ void find_bools(std::string_view type, std::size_t first, std::size_t end,
 }
 
 }  // namespace
+
+std::size_t bytes_of(std::string_view type) {
+  std::size_t count = 1;
+  while (take_suffix(type, "]")) {
+    count *= take_last_number(type);
+    if (!take_suffix(type, "[") || count > most_bytes) return 0;
+  }
+  if (take_suffix(type, " bits}")) return count * (take_last_number(type) / CHAR_BIT);
+  // An enum has its integer there.
+  if (take_suffix(type, "}")) type.remove_prefix(type.rfind('{') + 1);
+  if (type == "bool" || type == "char") return count;
+  const std::size_t bits = take_last_number(type);
+  return type == "int" || type == "uint" || type == "float" ? count * (bits / CHAR_BIT) : 0;
+}
 
 std::optional<ContainerType> ContainerType::parse(std::string_view description) {
   const bool is_array = take_prefix(description, "an array of ");

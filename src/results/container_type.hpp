@@ -27,4 +27,7 @@ struct ContainerType {
   std::string value;
 };
 
+/// Of a type that is no list. 0 if it can't be told.
+std::size_t bytes_of(std::string_view type);
+
 }  // namespace relay::results

@@ -13,6 +13,9 @@ namespace {
 using detail::Bytes;
 using detail::Columns;
 
+/// At least, and at most twice as many.
+constexpr std::size_t slots_a_change = 2;
+
 /// Both lists begin with their counts. The first lies in `values`, from `start` to the end.
 void extend_list(Bytes& values, std::size_t start, std::string_view more) {
   Reader added{more};
@@ -22,10 +25,42 @@ void extend_list(Bytes& values, std::size_t start, std::string_view more) {
   values.append(added.rest());
 }
 
+/// Copies a column in order, and gives the system the pages that it has passed.
+class ColumnMover {
+ public:
+  ColumnMover(Bytes& from, Bytes& to) : from_(from), to_(to) {}
+
+  /// `end` is a place in the old column.
+  void move_up_to(std::size_t end) {
+    while (next_ < end) {
+      const std::size_t bytes = std::min(end - next_, step_bytes);
+      to_.append(from_, next_, bytes);
+      skip(bytes);
+    }
+  }
+  void skip(std::size_t bytes) {
+    next_ += bytes;
+    if (next_ < freed_ + step_bytes) return;
+    detail::discard_pages(&from_[freed_], next_ - freed_);
+    freed_ = next_;
+  }
+
+ private:
+  static constexpr std::size_t step_bytes = std::size_t{1} << 20;
+
+  Bytes& from_;
+  Bytes& to_;
+  std::size_t next_ = 0;
+  std::size_t freed_ = 0;
+};
+
 }  // namespace
 
 PartBuilder::PartBuilder(const RecordLayout& layout, std::size_t plain_bytes) : layout_(layout) {
-  if (layout.list_depth > 0) return;
+  if (layout.list_depth > 0) {
+    entries_.values.reserve(plain_bytes);
+    return;
+  }
   const std::size_t record_bytes = layout.element_bytes + (layout.is_array ? 0 : layout.key_bytes);
   entries_.keys.reserve(plain_bytes / record_bytes * layout.key_bytes);
   entries_.values.reserve(plain_bytes / record_bytes * layout.element_bytes);
@@ -44,6 +79,11 @@ void PartBuilder::add(bool is_of_first_piece, Section kind, std::string_view pla
     changes_.push_back({changed_bytes_.size(), value.size(), none, kind});
     changed_bytes_.append(key).append(value);
   });
+  constexpr std::size_t least_merged_bytes = std::size_t{1} << 20;
+  const std::size_t bytes =
+      changed_bytes_.size() + changes_.size() * (sizeof(Change) + slots_a_change * sizeof(Slot));
+  if (bytes > least_merged_bytes + (entries_.keys.size() + entries_.values.size()) / 3)
+    merge_changes();
 }
 
 std::string_view PartBuilder::key_of(const Change& change) const {
@@ -80,7 +120,7 @@ void PartBuilder::for_each_slot(std::size_t count, auto key_at, auto visit) {
 
 /// From the last to the first, so that each goes in front of its key's later ones.
 void PartBuilder::index_changes() {
-  slots_.resize(std::bit_ceil(3 * changes_.size()));
+  slots_.resize(std::bit_ceil(slots_a_change * changes_.size()));
   const std::size_t last = changes_.size() - 1;
   const auto key_at = [&](std::size_t place) { return key_of(changes_[last - place]); };
   for_each_slot(changes_.size(), key_at, [&](std::size_t place, Slot& slot) {
@@ -96,38 +136,48 @@ void PartBuilder::index_changes() {
 }
 
 Columns PartBuilder::finish() && {
-  if (changes_.empty()) return std::move(entries_);
+  if (!changes_.empty()) merge_changes();
+  return std::move(entries_);
+}
+
+void PartBuilder::merge_changes() {
   index_changes();
   Columns columns;
-  columns.keys.reserve(entries_.keys.size() + changes_.size() * layout_.key_bytes);
-  columns.values.reserve(entries_.values.size() + changed_bytes_.size());
+  // More entries may follow, and room that is not touched takes no memory.
+  columns.keys.reserve(std::max(entries_.keys.capacity(),
+                                entries_.keys.size() + changes_.size() * layout_.key_bytes));
+  columns.values.reserve(
+      std::max(entries_.values.capacity(), entries_.values.size() + changed_bytes_.size()));
   Reader values{entries_.values};
   const auto key_at = [&](std::size_t place) {
     return std::string_view{&entries_.keys[place * layout_.key_bytes], layout_.key_bytes};
   };
   // Entries without changes are copied in runs.
-  const char* next_key = entries_.keys.data();
-  const char* next_value = entries_.values.data();
+  ColumnMover key_mover{entries_.keys, columns.keys};
+  ColumnMover value_mover{entries_.values, columns.values};
   const std::size_t count = entries_.keys.size() / layout_.key_bytes;
   for_each_slot(count, key_at, [&](std::size_t place, const Slot& slot) {
     const std::string_view value = take_value(values, layout_.element_bytes, layout_.list_depth);
     if (slot.is_used == 0) return;
-    columns.keys.append(std::exchange(next_key, key_at(place).end()), key_at(place).begin());
-    columns.values.append(std::exchange(next_value, value.end()), value.begin());
-    apply_changes(slot.first_change, value, columns);
+    key_mover.move_up_to(place * layout_.key_bytes);
+    key_mover.skip(layout_.key_bytes);
+    value_mover.move_up_to(entries_.values.size() - values.rest().size());
+    apply_changes(slot.first_change, columns.values.size() - value.size(), columns);
   });
-  columns.keys.append(next_key, std::string_view{entries_.keys}.end());
-  columns.values.append(next_value, std::string_view{entries_.values}.end());
+  key_mover.move_up_to(entries_.keys.size());
+  value_mover.move_up_to(entries_.values.size());
   for (std::size_t first = 0; first < changes_.size(); ++first) {
-    if (changes_[first].is_due) apply_changes(first, {}, columns);
+    if (changes_[first].is_due) apply_changes(first, columns.values.size(), columns);
   }
-  return columns;
+  // An assignment could leave a string its memory.
+  std::swap(entries_, columns);
+  changed_bytes_.clear();
+  changes_.clear();
+  slots_.clear();
 }
 
-void PartBuilder::apply_changes(std::size_t first, std::string_view value, Columns& columns) {
+void PartBuilder::apply_changes(std::size_t first, std::size_t start, Columns& columns) {
   changes_[first].is_due = false;
-  const std::size_t start = columns.values.size();
-  columns.values.append(value);
   for (std::size_t place = first; place != none; place = changes_[place].next) {
     const Change& change = changes_[place];
     const std::string_view given = std::string_view{changed_bytes_}.substr(

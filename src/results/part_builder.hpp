@@ -10,7 +10,8 @@
 
 namespace relay::results {
 
-/// Only the changes are indexed, so a part without any is just copied.
+/// Only the changes are indexed, so a part without any is just copied. They are merged in whenever
+/// they take a share of the part's memory, and the old entries are freed as that goes along.
 class PartBuilder {
  public:
   /// It makes room for a part of about that many plain bytes.
@@ -50,8 +51,9 @@ class PartBuilder {
   /// Calls visit(place, slot) for the places below `count`, each with the slot of key_at(place).
   void for_each_slot(std::size_t count, auto key_at, auto visit);
   void index_changes();
-  /// `value` is empty if the key had none.
-  void apply_changes(std::size_t first, std::string_view value, detail::Columns& columns);
+  void merge_changes();
+  /// The key's value so far lies in `columns`, from `start` to the end. It may be empty.
+  void apply_changes(std::size_t first, std::size_t start, detail::Columns& columns);
 
   RecordLayout layout_;
   detail::Columns entries_;

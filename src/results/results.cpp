@@ -3,6 +3,7 @@
 #include "os/text.hpp"
 #include "results/commit_reader.hpp"
 #include "results/container_type.hpp"
+#include "results/padding.hpp"
 
 namespace relay {
 
@@ -44,8 +45,8 @@ std::size_t Results::find(const ContainerId& id, bool is_array, const std::strin
         "of them, set the option trusts_old_types");
   }
   const auto type = results::ContainerType::parse(container.type);
-  if (type && type->array_size.has_value() == is_array && type->key == key_type &&
-      type->value == value_type)
+  if (type && type->array_size.has_value() == is_array &&
+      results::can_read_as(type->key, key_type) && results::can_read_as(type->value, value_type))
     return container.number;
   throw MisuseError(
       concat("the container ", results::title_of(container), " is ", container.type, ", and not ",

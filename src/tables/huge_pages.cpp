@@ -7,6 +7,8 @@
 #include <memory>
 #include <new>
 
+#include "os/mapping.hpp"
+
 namespace relay::detail {
 namespace {
 
@@ -50,6 +52,16 @@ void keep_to_small_pages(void* start, std::size_t bytes) noexcept {
 void discard_huge_pages(void* start, std::size_t bytes) noexcept {
   if (std::align(huge_page_bytes, huge_page_bytes, start, bytes) == nullptr) return;
   ::madvise(start, bytes - bytes % huge_page_bytes, MADV_DONTNEED);
+}
+
+void discard_pages(void* start, std::size_t bytes) noexcept {
+  const std::size_t page_bytes = in_whole_pages(1);
+  if (std::align(page_bytes, page_bytes, start, bytes) == nullptr) return;
+  ::madvise(start, bytes - bytes % page_bytes, MADV_DONTNEED);
+}
+
+void trim_heap() noexcept {
+  os::trim_heap();
 }
 
 }  // namespace relay::detail

@@ -1,11 +1,12 @@
 """Python reads the containers of any program's commit as NumPy arrays, without a job."""
 
+import sys
 import unittest
 
 import numpy as np
 import relay
 from programs import clean_environment, launcher, program, run, temporary_folder
-from relay._stored_types import sizes_of
+from relay._stored_types import dtype_of, sizes_of
 from stored_formats import FORMATS, unpack
 
 
@@ -70,7 +71,79 @@ class OfACppProgram(unittest.TestCase):
             counts[0]
 
 
+WRITER = """
+import numpy as np, relay
+job = relay.Job.join()
+checkpoints = relay.Checkpoints()
+updates = relay.Updates(job)
+"""
+
+
+def write(test, script):
+    saved = temporary_folder(test)
+    result = run([*launcher(1), sys.executable, "-c", WRITER + script],
+                 env=clean_environment(RELAY_CHECKPOINT_DIR=str(saved)))
+    test.assertEqual(result.returncode, 0, result.stderr)
+    return saved
+
+
+class OfPython(unittest.TestCase):
+    def test_cpp_reads_what_is_padded_by_its_own_types(self):
+        saved = write(self, """
+hit = np.dtype([("place", "u4"), ("length", "u2")])
+named = relay.HashMap(updates, "uint16", key_dtype="S20", name="named")
+lists = relay.KeyedLists(updates, "uint8", name="bytes")
+wide = relay.HashMap(updates, "int32", key_bits=256, name="wide")
+hits = relay.Array(updates, 2, hit, name="hits")
+raw = relay.HashMap(updates, "complex64", key_dtype="V3", operation="assign", name="raw")
+for _ in relay.State(checkpoints, updates).phases(2):
+    named.add(["ACGT", "TT", "TT"])
+    lists.append([5, 6, 5], [1, 2, 3])
+    wide.add([[1, 2, 3, 4]], -7)
+    hits.add([1], np.array([(8, 9)], hit))
+    raw.update(np.array([b"abc"], "V3"), [2.5j])
+""")
+        self.assertCountEqual(run([program("results-of-python"), saved]).stdout.splitlines(), [
+            "named ACGT 2", "named TT 4", "bytes 5 [1, 3, 1, 3]", "bytes 6 [2, 2]",
+            "wide [1, 2, 3, 4] -14", "hits 0 0 0", "hits 1 16 18", "raw [97, 98, 99] 2.5",
+            *["refused"] * 4])
+        results = relay.Results(saved)
+        for named in results.open("named"), results.open_as("named", "u2", key_dtype="S20"):
+            self.assertEqual(as_dict(named), {b"ACGT": 2, b"TT": 4})
+        self.assertEqual(as_dict(results.open("bytes")), {5: [1, 3, 1, 3], 6: [2, 2]})
+
+    def test_a_part_with_many_changes_takes_at_most_twice_its_size(self):
+        saved = write(self, """
+counts = relay.HashMap(updates, name="counts")
+lists = relay.KeyedLists(updates, "int64", name="lists")
+for phase in relay.State(checkpoints, updates).phases(5):
+    keys = np.arange(0, 2_000_000, 1 if phase == 0 else 7 + phase)
+    counts.add(keys)
+    lists.append(np.repeat(keys[keys < 1_000_000], 2), phase)
+""")
+        reader = """
+import numpy as np, relay, sys
+def peak():
+    return int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) * 1024
+container = relay.Results(sys.argv[1]).open(sys.argv[2])
+before = peak()
+part = container[0]
+print((peak() - before) / sum(column.nbytes for column in part))
+steps = sum(part.keys % (7 + phase) == 0 for phase in range(1, 5))
+found = part.values if len(part) == 2 else np.diff(part.offsets) // 2
+print(len(np.unique(part.keys)), (found == 1 + steps).all())
+"""
+        for name, keys in ("counts", 2_000_000), ("lists", 1_000_000):
+            share, *found = run([sys.executable, "-c", reader, saved, name]).stdout.split()
+            self.assertLess(float(share), 2)
+            self.assertEqual(found, [str(keys), "True"])
+
+
 class Sizes(unittest.TestCase):
+    def test_the_longest_numbers_are_numbers(self):
+        texts = run([program("results-of-python")]).stdout.splitlines()
+        self.assertEqual([dtype_of(text) for text in texts], [np.longdouble, np.dtype("(2,)u8")])
+
     def test_those_of_an_optional_and_a_variant_are_as_in_cpp(self):
         for text, sizes in {"optional<float64>": {16}, "optional<char[3]>[2]": {8},
                             "variant<char[5]; int32; >": {12}, "optional<optional<int16>>": {6},

@@ -99,6 +99,13 @@ class Reading(ResultsTest):
         self.assertEqual(lines_of(PROGRAM, "read", self.saved / "commit-of-sample"), held)
         self.assertEqual([report["phases"] for report in inspect(self.saved)[1]], [2, 1])
 
+    def test_a_file_that_is_named_like_a_folder_of_commits_hides_none(self):
+        held = self.write(1)
+        (self.saved / "commit-of-sample.tar").touch()
+        (self.saved / "commit-of-latest").symlink_to("nowhere")
+        self.assertEqual(lines_of(PROGRAM, "read", self.saved), held)
+        self.assertEqual(inspect(self.saved)[0], 0)
+
     def test_also_if_one_has_no_name(self):
         held = self.write(1, WORK="")
         self.write(2)
@@ -139,6 +146,17 @@ class Damage(ResultsTest):
                                          f"threw: .*{path}")
                         self.assertEqual(inspect(self.saved, "--no-verify")[0], 0)
                 path.write_bytes(sound)
+
+    def test_so_are_all_at_once_also_those_of_the_start_of_half_a_phase(self):
+        for folder in unpack(self, 6, "half").iterdir():
+            files = [path for path in folder.glob("commit-*/rank-*") if path.stat().st_size]
+            self.assertEqual(inspect(folder)[0], 0)
+            for path in files:
+                path.unlink()
+            code, (report,) = inspect(folder)
+            self.assertEqual(code, 1)
+            for path in files:
+                self.assertIn(f"{path} ", " ".join(report["faults"]))
 
 
 class Formats(ResultsTest):

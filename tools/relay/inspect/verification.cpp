@@ -5,6 +5,7 @@
 #include <future>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "os/text.hpp"
@@ -49,11 +50,25 @@ class Verifier {
 
   void read_parts() {
     for (std::size_t part = next_part_++; part < commit_.parts(); part = next_part_++) {
+      std::set<state::ShardId> sound;
       for (std::size_t container = 0; container < types_.size(); ++container) {
-        if (!note_fault_of([&] { read(container, part); })) continue;
-        const std::scoped_lock lock{mutex_};
-        unread_.insert(container);
+        if (note_fault_of([&] { read(container, part); })) {
+          const std::scoped_lock lock{mutex_};
+          unread_.insert(container);
+        } else {
+          for (const state::ShardId shard : commit_.shards_of(container, part)) sound.insert(shard);
+        }
       }
+      check_other_shards(part, sound);
+    }
+  }
+
+  /// A read stops at the first file that is bad. Nor does it need the start of a phase that a
+  /// commit of slices keeps, though a restore does.
+  void check_other_shards(std::size_t part, const std::set<state::ShardId>& sound) {
+    const std::uint64_t count = commit_.written().manifest.shards_per_rank();
+    for (state::ShardId shard = part * count; shard < (part + 1) * count; ++shard) {
+      if (!sound.contains(shard)) note_fault_of([&] { commit_.read_shard(shard); });
     }
   }
 

@@ -19,6 +19,10 @@ void ask_for_huge_pages(void* start, std::size_t bytes) noexcept;
 void keep_to_small_pages(void* start, std::size_t bytes) noexcept;
 /// Frees those that lie wholly in that range. They read as zeros afterwards.
 void discard_huge_pages(void* start, std::size_t bytes) noexcept;
+/// The same for small pages. The heap would keep them, if they were only given back to it.
+void discard_pages(void* start, std::size_t bytes) noexcept;
+/// Gives the system what is free in the heap.
+void trim_heap() noexcept;
 
 /// Anything smaller than a huge page comes from the heap.
 template <typename T>
