@@ -206,6 +206,21 @@ TEST(HashTable, KeysWhoseWordsUndoEachOthersTopBitsDoNotCollide) {
   EXPECT_EQ(hashes.size(), 512);
 }
 
+TEST(HashTable, CountsItsKeysThroughGrowthErasuresAndCopies) {
+  HashTable<Word, Word> table;
+  for (Word key = 0; key < 200'000; ++key) at(table, key / 2);
+  table.reserve(400'000);
+  table.reserve(300'000);
+  EXPECT_EQ(table.erase_if([](Word key, Word /*value*/) { return key >= 3; }), 99'997);
+  HashTable<Word, Word> copy = table;
+  for (std::size_t left = 3; left > 0; --left) {
+    EXPECT_EQ(copy.size(), left);
+    EXPECT_TRUE(copy.erase(Word{*copy.first_entry().key}));
+  }
+  EXPECT_EQ(copy.first_entry().key, nullptr);
+  EXPECT_EQ(table.size(), 3);
+}
+
 TEST(HashTable, RefusesToReserveMoreThanAnyMachineHas) {
   HashTable<Word, Word> table;
   EXPECT_THROW(table.reserve(SIZE_MAX), std::bad_alloc);

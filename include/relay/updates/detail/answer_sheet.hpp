@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <span>
 #include <type_traits>
@@ -131,10 +130,8 @@ class AnswerSheet {
   Answers take() {
     make_room();
     if (!answers_.is_absent.empty()) answers_.is_absent.resize(asked_);
-    for (const auto& [first, count] : withdrawn_) {
-      erase(answers_.values, first, count);
-      if (!answers_.is_absent.empty()) erase(answers_.is_absent, first, count);
-    }
+    erase_withdrawn(answers_.values);
+    erase_withdrawn(answers_.is_absent);
     return std::exchange(*this, {}).answers_;
   }
 
@@ -147,8 +144,15 @@ class AnswerSheet {
   static constexpr std::uint64_t most_left = (empty_mark >> number_bits) - 1;
   static_assert(most_left + 1 == ListExtent::long_size);
 
-  static void erase(auto& vector, std::uint64_t first, std::size_t count) {
-    vector.erase(vector.begin() + first, vector.begin() + first + count);
+  void erase_withdrawn(auto& vector) const {
+    if (withdrawn_.empty() || vector.empty()) return;
+    auto kept = vector.begin() + withdrawn_.begin()->first;
+    for (auto gap = withdrawn_.begin(); gap != withdrawn_.end();) {
+      const auto first = vector.begin() + gap->first + gap->second;
+      kept = std::copy(
+          first, ++gap == withdrawn_.end() ? vector.end() : vector.begin() + gap->first, kept);
+    }
+    vector.erase(kept, vector.end());
   }
 
   void make_room() {
@@ -166,9 +170,9 @@ class AnswerSheet {
   std::size_t asked_ = 0;
   /// Includes the questions that were never sent.
   std::size_t answered_ = 0;
-  /// The first number and the size of each ask() that threw, last first. Its room has to stay until
+  /// The first number and the size of each ask() that threw. Its room has to stay until
   /// take(), since some replies are on their way.
-  std::map<std::uint64_t, std::size_t, std::greater<>> withdrawn_;
+  std::map<std::uint64_t, std::size_t> withdrawn_;
 };
 
 }  // namespace relay::detail

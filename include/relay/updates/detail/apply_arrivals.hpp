@@ -54,8 +54,10 @@ class ArrivalApplier {
       if constexpr (!adds_integers) part_.buffered_table().caught_up();
     }
     apply_at_once(batch, first);
-    if constexpr (HasRuns<Table> && appends)
-      part_.buffered_table().unsettled().pack_if_long(batch[first].item.local_key);
+    if constexpr (HasRuns<Table> && is_appending<Operation>) {
+      const auto key_at = [&](std::size_t index) { return batch[first + index].item.local_key; };
+      part_.buffered_table().unsettled().pack_if_long(batch.size() - first, key_at);
+    }
   }
 
  private:

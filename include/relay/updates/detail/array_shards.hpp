@@ -52,6 +52,11 @@ class ArrayShards {
                                                    std::span<Bytes> shards) {
     const std::span<const Value> values = part.values();
     const Likeness<Value> likeness = compare(part, chain);
+    // Changes that are given up would have taken their memory beside the spare buffers.
+    if constexpr (Item<Value>) {
+      if (likeness.count_unlike(values.size()) * change_bytes > chain.most_bytes)
+        return std::nullopt;
+    }
     std::uint64_t bytes = 0;
     for (std::size_t shard = 0; shard < shards.size(); ++shard) {
       ShardWriter writer{shards[shard], shape_of(part)};
@@ -59,8 +64,7 @@ class ArrayShards {
         if (local >= values.size() || bytes > chain.most_bytes) return;
         const std::size_t written =
             likeness.put_change(local, part.key_of(local), values[local], writer);
-        // Of a coded record's index, only a small gap is stored.
-        bytes += Item<Value> ? sizeof(Value) + 2 : written;
+        bytes += Item<Value> ? change_bytes : written;
       };
       const std::size_t words = (values.size() + places_in_word - 1) / places_in_word;
       const std::size_t end = words * (shard + 1) / shards.size();
@@ -105,6 +109,8 @@ class ArrayShards {
   }
 
  private:
+  /// For a plain value. Of a coded record's index, only a small gap is stored.
+  static constexpr std::size_t change_bytes = sizeof(Value) + 2;
   static constexpr Word unlimited = std::numeric_limits<Word>::max();
   /// What is dealt is a place in the owner's part and a value. With this bit, it is a place, a
   /// count, the step between the places, and the values.

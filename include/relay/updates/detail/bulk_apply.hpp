@@ -252,6 +252,7 @@ class BulkApply {
 
   template <bool HaveBeenAddedTo>
   void note_insertions(Table& table, const Batch& batch, const RecordSet& inserted) const {
+    table.counts_.front().entries += inserted.size();
     if (segments_.size() == 1) {
       segments_.front()->used += inserted.size();
     } else {
@@ -286,6 +287,7 @@ class BulkApply {
     Slot& slot = bucket[static_cast<unsigned>(std::countr_zero(places))];
     const bool is_new = Table::is_free(slot.key);
     segment.used += is_new ? 1 : 0;
+    table.counts_.front().entries += is_new ? 1 : 0;
     slot.key = key;
     if (initial_.is_given() && is_new) initial_.start(slot.value);
     place = &slot;

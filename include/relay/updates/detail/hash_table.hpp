@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -36,6 +37,8 @@ class HashTable : private BucketLayout<Key, Value> {
 
  public:
   HashTable() = default;
+  /// See adopt_slot_order().
+  explicit HashTable(std::uint64_t slot_order) : multiplier_(slot_order) {}
   HashTable(const HashTable& other)
       : multiplier_(other.multiplier_),
         segment_slots_(other.segment_slots_),
@@ -43,7 +46,9 @@ class HashTable : private BucketLayout<Key, Value> {
         segments_(other.segments_),
         directory_(other.directory_),
         directory_mask_(other.directory_mask_),
-        value_of_free_key_(other.value_of_free_key_) {
+        reserved_depth_(other.reserved_depth_),
+        value_of_free_key_(other.value_of_free_key_),
+        counts_(other.counts_) {
     find_segments();
   }
   HashTable& operator=(const HashTable& other) { return *this = HashTable{other}; }
@@ -54,7 +59,7 @@ class HashTable : private BucketLayout<Key, Value> {
 
   std::size_t size() const {
     std::size_t entries = value_of_free_key_ ? 1 : 0;
-    for (const Segment& segment : segments_) entries += segment.used;
+    for (const Count& count : counts_) entries += count.entries;
     return entries;
   }
 
@@ -68,9 +73,11 @@ class HashTable : private BucketLayout<Key, Value> {
     const OwnWork own;
     const std::size_t share = least_limit() - least_limit() / 32;
     const int depth = std::bit_width((std::max(entries, share) - 1) / share);
+    if (depth <= reserved_depth_) return;
     for (std::size_t index = 0; index < segments_.size(); ++index) {
       while (segments_[index].depth < depth) split(index);
     }
+    reserved_depth_ = depth;
     // Chance gives some segments more than their share.
     for (Segment& segment : segments_) {
       segment.limit = std::max<std::uint32_t>(segment.limit, segment_slots_ * 11 / 16);
@@ -163,6 +170,7 @@ class HashTable : private BucketLayout<Key, Value> {
       return find_or_insert(key, Whereabouts{bucket, hash});
     }
     ++segment.used;
+    count_new_key(hash);
     slot.key = key;
     return slot.value;
   }
@@ -227,6 +235,8 @@ class HashTable : private BucketLayout<Key, Value> {
   }
   Cursor entry_after(Cursor cursor) const {
     for (; cursor.segment < segments_.size(); ++cursor.segment, cursor.slot = 0) {
+      // Or a loop that erases the first entry would search ever further.
+      if (segments_[cursor.segment].used == 0) continue;
       while (cursor.slot < segment_slots_) {
         const Slot& slot = segments_[cursor.segment].slots[cursor.slot++];
         if (!is_free(slot.key)) return {&slot.key, &slot.value, cursor.segment, cursor.slot};
@@ -277,6 +287,14 @@ class HashTable : private BucketLayout<Key, Value> {
     int depth = 0;
   };
 
+  /// Only the sum of these means anything. Threads that insert side by side have keys of different
+  /// stripes, and so count in different lines.
+  struct Count {
+    std::size_t entries = 0;
+    std::array<std::byte, line_bytes - sizeof(std::size_t)> rest_of_line{};
+  };
+  static constexpr std::size_t stripe_count = 16;
+
   /// Beyond this, a reserve() is a mistake, and should not first use up the memory.
   static constexpr std::size_t most_bytes = std::size_t{1} << 44;
   static constexpr std::size_t fewest_slots = 256;
@@ -294,6 +312,10 @@ class HashTable : private BucketLayout<Key, Value> {
   }
   std::size_t first_slot_of(Hash hash) const {
     return first_slot_among(segment_slots_, hash);
+  }
+
+  [[gnu::always_inline]] void count_new_key(Hash hash) {
+    ++counts_[(hash >> 32) % stripe_count].entries;
   }
 
   std::span<Slot> slots_of(const Segment& segment) const {
@@ -319,6 +341,7 @@ class HashTable : private BucketLayout<Key, Value> {
       return value;
     }
     ++segment.used;
+    count_new_key(hash);
     slot.key = key;
     start(slot.value);
     return slot.value;
@@ -342,6 +365,7 @@ class HashTable : private BucketLayout<Key, Value> {
     }
     segment.slots[hole] = Slot{};
     --segment.used;
+    --counts_.front().entries;
   }
 
   std::size_t least_limit() const {
@@ -366,7 +390,9 @@ class HashTable : private BucketLayout<Key, Value> {
       }
     }
     Segment& segment = segments_[segment_of(hash)];
-    return place(segment, {.key = key}, hash).value;
+    Value& value = place(segment, {.key = key}, hash).value;
+    count_new_key(hash);
+    return value;
   }
 
   Slot& place(Segment& segment, Slot&& entry, Hash hash) {
@@ -457,7 +483,10 @@ class HashTable : private BucketLayout<Key, Value> {
   /// Indices into segments_.
   std::vector<std::uint32_t> directory_{0};
   std::size_t directory_mask_ = 0;
+  /// No segment has less, once there has been a reserve().
+  int reserved_depth_ = -1;
   std::optional<Value> value_of_free_key_;
+  std::array<Count, stripe_count> counts_{};
 };
 
 }  // namespace relay::detail

@@ -178,6 +178,11 @@ class Likeness<Value> {
   void note_erased(std::size_t place) { marks().note(place, false); }
 
   std::uint64_t suspects(std::size_t word) const { return ~is_like_[word]; }
+  /// If all of that many places are in use.
+  std::size_t count_unlike(std::size_t places) const {
+    for (const std::uint64_t word : is_like_) places -= std::popcount(word);
+    return places;
+  }
 
   static std::size_t put_change(std::size_t /*place*/, const auto& key, const Value& now,
                                 ShardWriter& writer) {

@@ -7,6 +7,7 @@
 // appends. See journal/1850-lists-in-runs.md and journal/2062-when-packed-lists-do-not-pay.md.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <memory>
@@ -93,9 +94,12 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     const List* const list = Vectors::find(key);
     return list != nullptr && list->size() * sizeof(Element) >= least_bytes;
   }
-  /// Call it with some of the keys of appends that did not wait in a log.
-  void pack_if_long(const Key& key) {
-    if (!may_pack() || !has_long_vector(key)) return;
+  /// Call it after that many appends that did not wait in a log. It looks at the key of one, which
+  /// it draws, since any fixed place may miss a list that is appended to in a regular pattern.
+  void pack_if_long(std::size_t appends, auto key_at) {
+    if (!may_pack()) return;
+    const std::size_t drawn = (hash_key(++draws_) >> 32) * appends >> 32;
+    if (!has_long_vector(key_at(drawn))) return;
     if (!runs_) set_runs(std::make_unique<Packed>(this->slot_order()));
     // No read has asked for this, so it is no reason to unpack.
     const std::size_t cost = packing_cost_;
@@ -190,11 +194,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   Vectors& vectors() { return *this; }
   std::size_t lane_of(const Key& key) const { return this->prefixes()(key) % KeyLog::lanes; }
 
-  void drop_vectors() {
-    Vectors empty;
-    empty.adopt_slot_order(this->slot_order());
-    vectors() = std::move(empty);
-  }
+  void drop_vectors() { vectors() = Vectors{this->slot_order()}; }
 
   /// No commit has seen them in this table.
   void set_runs(std::unique_ptr<Packed> runs) {
@@ -217,20 +217,27 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     if (vectors().size() == 0 && !vectors().is_large()) return;
     const OwnWork own;
     if (runs_->size() > 0) packing_cost_ += cost_of_packing_a_vector * vectors().size();
-    std::vector<std::vector<std::pair<const Key*, List*>>> by_lane(KeyLog::lanes);
-    vectors().for_each([&, prefix_of = this->prefixes()](const Key& key, List& list) {
-      by_lane[prefix_of(key) % KeyLog::lanes].emplace_back(&key, &list);
+    struct Waiting {
+      std::size_t lane;
+      const Key* key;
+      List* list;
+    };
+    std::vector<Waiting> all;
+    all.reserve(vectors().size());
+    vectors().for_each([&](const Key& key, List& list) {
+      all.push_back({lane_of(key), &key, &list});
     });
-    for (std::size_t lane = 0; lane < by_lane.size(); ++lane) {
-      const auto lists = std::move(by_lane[lane]);
-      if (lists.empty()) continue;
+    std::ranges::sort(all, {}, &Waiting::lane);
+    for (auto end = all.begin(); end != all.end();) {
+      const auto first = end;
       std::size_t elements = 0;
-      for (const auto& [key, list] : lists) elements += list->size();
-      runs_->append(lane, lists.size(), elements * sizeof(Element), [&](auto visit) {
-        for (const auto& [key, list] : lists) visit(*key, std::as_bytes(std::span{*list}));
+      for (; end != all.end() && end->lane == first->lane; ++end) elements += end->list->size();
+      const std::span<const Waiting> lists{first, end};
+      runs_->append(first->lane, lists.size(), elements * sizeof(Element), [&](auto visit) {
+        for (const Waiting& each : lists) visit(*each.key, std::as_bytes(std::span{*each.list}));
       });
       // If a later lane gets no memory, these add nothing the next time.
-      for (const auto& [key, list] : lists) *list = List{};
+      for (const Waiting& each : lists) *each.list = List{};
     }
     drop_vectors();
   }
@@ -301,6 +308,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   /// What packing vectors has cost since the lists were first packed, less what the runs have
   /// saved.
   std::size_t packing_cost_ = 0;
+  std::uint64_t draws_ = 0;
   /// The runs, once they have all the lists and a reader has been given them.
   mutable std::atomic<const Packed*> readable_ = nullptr;
   /// Runs that were unpacked while a reader may have had them.

@@ -12,6 +12,7 @@
 
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/hash_table.hpp"
+#include "relay/updates/detail/huge_pages.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/packed_lists.hpp"
 
@@ -31,7 +32,8 @@ class LoadedRows {
     std::vector<Bytes>& blocks = lane.blocks;
     if (blocks.empty() || blocks.back().size() + bytes > blocks.back().capacity()) {
       Bytes block;
-      block.reserve(std::max(lane.bytes < step_bytes ? block_bytes : step_bytes, bytes));
+      const std::size_t usual = std::clamp(lane.bytes / 2, least_block_bytes, most_block_bytes);
+      block.reserve(std::max(lane.bytes < step_bytes ? usual : step_bytes, bytes));
       blocks.push_back(std::move(block));
     }
     blocks.back().append(1, static_cast<char>(effect)).append(row).append(end);
@@ -50,15 +52,20 @@ class LoadedRows {
       for (std::span<const Piece> rest = pieces; !rest.empty();) {
         rest = rest.subspan(append_a_step(runs, lane, rest));
         const std::size_t next = rest.empty() ? blocks.size() : rest.front().block;
-        for (; freed < next; ++freed) Bytes{}.swap(blocks[freed]);
+        for (; freed < next; ++freed) {
+          discard_pages(blocks[freed].data(), blocks[freed].size());
+          Bytes{}.swap(blocks[freed]);
+        }
       }
       lanes_[lane] = {};
     }
+    trim_heap();
   }
 
  private:
-  /// With one that is part-filled in each lane, these take 8 MiB more than the rows.
-  static constexpr std::size_t block_bytes = 8 << 10;
+  /// The lanes' blocks lie mixed in the heap, so only the whole pages of each go back at once.
+  static constexpr std::size_t least_block_bytes = 8 << 10;
+  static constexpr std::size_t most_block_bytes = 64 << 10;
   /// A lane with more moves in steps, so that a long list is not there twice. Its further blocks
   /// have this size, and so go back to the system at once.
   static constexpr std::size_t step_bytes = 4 * huge_page_bytes;

@@ -1,5 +1,6 @@
 // Memory for runs of lists. Runs that are made one after the other are also replaced in that order,
-// so they share huge pages, which are freed with the last of them.
+// so they share huge pages, which are freed with the last of them. A run that outlasts most of its
+// neighbours keeps only its own bytes.
 #pragma once
 
 #include <cstddef>
@@ -19,9 +20,11 @@ class RunArena {
   std::shared_ptr<std::byte> allocate(std::size_t bytes);
 
  private:
-  std::weak_ptr<std::byte> pages_;
-  std::size_t used_bytes_ = 0;
-  std::size_t page_bytes_ = 0;
+  class Pages;
+  struct Ledger;
+
+  std::weak_ptr<Pages> pages_;
+  std::shared_ptr<Ledger> ledger_;
 };
 
 }  // namespace relay::detail

@@ -63,6 +63,8 @@ template <KeyType Key, typename Value>
 struct Striping<HashTable<Key, Value>> {
   using Table = HashTable<Key, Value>;
 
+  static_assert(Table::stripe_count == StripeLocks::stripe_count);
+
   /// Whether slots no longer move, and no segment lies in two stripes.
   static bool is_ready(const Table& table) {
     if (!table.is_large() || table.directory_.size() < StripeLocks::stripe_count) return false;
