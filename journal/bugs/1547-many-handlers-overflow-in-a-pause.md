@@ -1,4 +1,4 @@
-# Bug 1547: a pause overflows a later mailbox to which several handlers send (open)
+# Bug 1547: a pause overflows a later mailbox to which several handlers send
 
 **Found by** an independent check of overflow memory, with random pipelines under cuts and pauses.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A handler stops only once it has itself added beyond the mark. So the free half must hold one call of each, and not one call in all.
 
-**No fix was tried.** A handler that has already sent there in the phase could stop as soon as the mark is passed. That leaves first calls, and to hold those back is what made [bug 1541](1541-precaution-makes-a-circle.md).
+**Not tried.** A handler that has already sent there in the phase could stop as soon as the mark is passed. That leaves first calls, and to hold those back is what made [bug 1541](1541-precaution-makes-a-circle.md).
 
-**Test.** `known_bugs.1547-many_handlers_overflow_in_a_pause` is expected to fail.
+**Fix.** Beyond the cap, items go to the scratch file: see [entry 2820](../2820-beyond-a-cap-lies-a-file.md). Only where no disk has room is it still `overflow`.
+
+**Test.** `BeyondTheCap.APauseOnlyDelaysSeveralHandlersOfALaterMailbox`.

@@ -36,3 +36,5 @@ The tests are `cluster.logged_waits`. Bytes that have reached UCX now count as a
 **The usual loop under a cap** is such a deadlock too, as an independent check of the containers found. A target that has set aside all of `overflow_bytes` waits in `while (advance(true) == working)`, and its sender in `add`.
 The same calls come from a target whose loop also ends by a clock, and that program is right, and relies on the cap. To pass the cap or to fail would wrong it, so the log names `overflow_bytes`.
 Merging under a cap was considered, and not built: distinct keys take more room in a table, so programs that fit today would hang.
+
+**The cap is mended where there is a disk.** It bounds only the memory, and the allowance grows from it as it does without one: see [entry 2820](../2820-beyond-a-cap-lies-a-file.md). The test is `BeyondTheCap.UpdatesWaitForATargetInAPlainEpoch`.

@@ -5,7 +5,8 @@
 **How it shows.** With `may_reorder_keys`, the messages that wait for a map are not counted against `buffer_bytes`.
 A million messages of 2,000 bytes took 948 MiB under a cap of 8 MiB.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-The buffer logs a ticket, while the message stays in `WithHeldMessage::held`. Those bytes should count against the cap.
+**Cause.** The table's buffer logged a ticket, while the message stayed in memory under it.
 
-**Case.** `tests/known_bugs/memory/messages_pass_the_buffer_cap.sh`.
+**Fix.** Messages are not buffered, as other large updates are not. To count their bytes against the cap would have kept the table of tickets, whose lookup misses the cache as often as the update that the buffer saves.
+
+**Test.** `BoundedMemory.MessagesWaitInNoBuffer`. **Cost:** `may_reorder_keys` does nothing for such a map.

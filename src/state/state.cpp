@@ -85,6 +85,7 @@ Status State::restore() {
   store_.state = this;
   const Status status = finish_phase_and([this] { keeper_->restore(); });
   if (status == Status::done) restored_phases_ = phase();
+  updates_.note_start_of_phases();
   // Only run() is told where the phases end.
   state::JobAccess{updates_.job()}.note_phases_left(true);
   return status;
@@ -124,6 +125,7 @@ Status State::begin_call(const char* call, std::uint64_t end, bool is_resumable)
   require_no_slice(call);
   if (is_in_body_) return refuse_in_body(call);
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
+  updates_.note_start_of_phases();
   // A plain loop may follow the program's own commits, to tell the job that none is left.
   const bool counts_commits = is_resumable && !has_failed_ && phase() > restored_phases_;
   const std::uint64_t reached = std::max(end_of_calls_, counts_commits ? phase() : 0);

@@ -8,7 +8,9 @@
 
 namespace relay::detail {
 
-ArrivalQueue::ArrivalQueue() = default;
+ArrivalQueue::ArrivalQueue(std::optional<std::size_t> cap_bytes)
+    : cap_bytes_(cap_bytes),
+      spool_(cap_bytes ? Spool::small_block_bytes : Spool::usual_block_bytes) {}
 ArrivalQueue::~ArrivalQueue() = default;
 
 void ArrivalQueue::start_merging() {
@@ -21,6 +23,7 @@ std::size_t ArrivalQueue::merged_bytes() const {
 
 bool ArrivalQueue::push(Entry entry, std::size_t most_memory_bytes) {
   bytes_.in += entry.item.size();
+  most_memory_bytes = std::min(most_memory_bytes, cap_bytes_.value_or(SIZE_MAX));
   if (!merged_) return spool_.push(entry.target, entry.item, most_memory_bytes);
   const std::size_t item_bytes = merge_rule_.value().item_bytes;
   for (std::size_t at = 0; at < entry.item.size(); at += item_bytes) {

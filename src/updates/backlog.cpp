@@ -5,6 +5,8 @@
 #include <new>
 #include <utility>
 
+#include "relay/updates/detail/spool.hpp"
+
 namespace relay::detail {
 namespace {
 
@@ -17,39 +19,83 @@ constexpr std::size_t extension_bytes = std::size_t{1} << 20;
 
 }  // namespace
 
-bool Backlog::push(Rank target, std::span<const std::byte> item) {
+Backlog::Backlog(std::size_t capacity_bytes, bool may_grow)
+    : ring_(capacity_bytes), may_grow_(may_grow) {}
+
+Backlog::~Backlog() = default;
+
+std::size_t Backlog::memory_bound_bytes() const {
+  return capacity_bytes() +
+         (may_grow_ ? 0 : Spool::least_blocks_in_memory * Spool::small_block_bytes);
+}
+
+std::size_t Backlog::grown_bytes() const {
+  return spool_ ? spool_->used_bytes() : grown_bytes_;
+}
+
+Backlog::Push Backlog::push(Rank target, std::span<const std::byte> item) {
   const std::size_t entry_bytes = sizeof(Header) + item.size();
-  while (!newest().push(target, item)) {
-    if (!make_room(entry_bytes)) return false;
+  Ring& newest = extensions_.empty() ? ring_ : extensions_.back();
+  while (spool_ || !newest.push(target, item)) {
+    if (may_grow_ || spool_ || entry_bytes > capacity_bytes() - used_bytes_) {
+      const Push outcome = push_beyond_the_capacity(target, item);
+      if (outcome != Push::taken) return outcome;
+      break;
+    }
+    ring_.compact();
   }
   ++size_;
   used_bytes_ += entry_bytes;
-  return true;
+  return Push::taken;
+}
+
+Backlog::Push Backlog::push_beyond_the_capacity(Rank target, std::span<const std::byte> item) {
+  try {
+    if (may_grow_) {
+      Ring& added =
+          extensions_.emplace_back(std::max(extension_bytes, sizeof(Header) + item.size()));
+      grown_bytes_ += added.capacity_bytes();
+      return added.push(target, item) ? Push::taken : Push::lacks_memory;
+    }
+    if (!spool_) spool_ = std::make_unique<Spool>(Spool::small_block_bytes);
+  } catch (const std::bad_alloc&) {
+    return Push::lacks_memory;
+  }
+  if (!spool_->push(target, item, /*most_memory_bytes=*/0)) return Push::lacks_memory;
+  return spool_->lacks_disk() ? Push::lacks_disk : Push::taken;
+}
+
+Backlog::Entry Backlog::front() const {
+  if (!ring_.empty()) return ring_.front();
+  return spool_ ? spool_->front() : extensions_.front().front();
 }
 
 void Backlog::pop() {
   --size_;
   used_bytes_ -= sizeof(Header) + front().item.size();
   if (!ring_.empty()) return ring_.pop();
-  extensions_.front().pop();
-  if (!extensions_.front().empty()) return;
-  grown_bytes_ -= extensions_.front().capacity_bytes();
-  extensions_.pop_front();
+  if (!spool_) {
+    extensions_.front().pop();
+    if (!extensions_.front().empty()) return;
+    grown_bytes_ -= extensions_.front().capacity_bytes();
+    return extensions_.pop_front();
+  }
+  spool_->pop();
+  if (spool_->empty()) return spool_.reset();
+  try {
+    // Now, so that front() never throws.
+    spool_->front();
+  } catch (...) {
+    clear();
+    throw;
+  }
 }
 
-bool Backlog::make_room(std::size_t entry_bytes) {
-  if (!may_grow_) {
-    if (entry_bytes > capacity_bytes() - used_bytes_) return false;
-    ring_.compact();
-    return true;
-  }
-  try {
-    grown_bytes_ +=
-        extensions_.emplace_back(std::max(extension_bytes, entry_bytes)).capacity_bytes();
-  } catch (const std::bad_alloc&) {
-    return false;
-  }
-  return true;
+void Backlog::clear() {
+  ring_.clear();
+  extensions_.clear();
+  spool_.reset();
+  size_ = used_bytes_ = grown_bytes_ = 0;
 }
 
 Backlog::Ring::Ring(std::size_t capacity_bytes)

@@ -17,6 +17,7 @@ class SizedChute final : public detail::Chute {
       : Chute(updates, detail::Reach::anywhere, options),
         handler_(std::move(handler)),
         items_(updates.job(), max_item_bytes, options.conveyor, options.assembly_bytes, this) {}
+  ~SizedChute() { note_destruction(); }
 
   [[gnu::always_inline]] void send(Rank target, std::span<const std::byte> item) {
     {

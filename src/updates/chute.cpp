@@ -1,6 +1,7 @@
 #include "relay/updates/detail/chute.hpp"
 
 #include <algorithm>
+#include <exception>
 #include <string>
 #include <utility>
 #include <vector>
@@ -29,6 +30,7 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
       label_(options.conveyor.label),
       backlog_(options.overflow_bytes.value_or(default_overflow_bytes(reach)),
                /*may_grow=*/!options.overflow_bytes),
+      arrivals_(options.overflow_bytes),
       walk_stop_(options.overflow_bytes),
       stop_(options.overflow_bytes) {
   updates_.add(*this);
@@ -36,6 +38,15 @@ Chute::Chute(Updates& updates, Reach reach, const UpdateOptions& options)
 
 Chute::~Chute() {
   updates_.remove(*this);
+}
+
+void Chute::note_destruction() {
+  if (status_ != Status::working || !updates_.is_in_slice_ || updates_.has_given_up_ ||
+      std::uncaught_exceptions() > 0 || thread_guard().is_inherited())
+    return;
+  updates_.give_up(Reason::misuse,
+                   "destroyed a container in a slice of run_resumable, where the phase is still "
+                   "open. Make it before that call, and give it as an argument");
 }
 
 bool Chute::is_in_handler() const {
@@ -154,7 +165,11 @@ const Chute* Chute::obstacle_to_handler() const {
     const auto known = heeds_large_calls_.find(other);
     if (known != heeds_large_calls_.end() && known->second) return other;
   }
-  return stopped_by_.empty() ? precaution() : stopped_by_.front();
+  if (!stopped_by_.empty()) return stopped_by_.front();
+  for (const Chute* const walked : stopped_by_walks_of_) {
+    if (const Chute* const full = walked->obstacle_to_walk()) return full;
+  }
+  return precaution();
 }
 
 const Chute* Chute::precaution() const {
@@ -190,6 +205,7 @@ void Chute::review_stops() {
   } else if (!waiting_ && backlog_.empty()) {
     end_standstill();
   }
+  std::erase_if(stopped_by_walks_of_, [](const Chute* each) { return !each->is_walk_stopped(); });
   std::erase_if(stopped_by_, [&](Chute* full) {
     if (!may_wait_for(*full) && full->stops_handler_of(*this)) full->break_circle();
     return !full->stops_handler_of(*this);
@@ -225,19 +241,31 @@ void Chute::brake_handler() {
 }
 
 bool Chute::add_to_backlog(Rank target, std::span<const std::byte> item) {
-  if (backlog_.push(target, item)) return true;
+  const Backlog::Push outcome = backlog_.push(target, item);
+  if (outcome == Backlog::Push::taken) return true;
   const std::size_t used_bytes = backlog_.used_bytes();
   // First, since the message takes memory too.
-  while (!backlog_.empty()) backlog_.pop();
-  if (backlog_.may_grow()) {
+  backlog_.clear();
+  if (outcome == Backlog::Push::lacks_memory) {
     updates_.give_up_for_memory("the system refused more than " + std::to_string(used_bytes) +
                                 " bytes of overflow memory. Start less work in one phase");
   } else {
-    updates_.give_up(Reason::overflow, "has handlers that sent more than fits in " +
-                                           std::to_string(backlog_.capacity_bytes()) +
-                                           " bytes of overflow memory. Raise overflow_bytes");
+    updates_.give_up(Reason::overflow,
+                     concat("has handlers that sent more than fits in ", backlog_.capacity_bytes(),
+                            " bytes of overflow memory, and no disk has room for more of it. Raise "
+                            "overflow_bytes, or set TMPDIR to a disk that is less than half full"));
   }
   return false;
+}
+
+bool Chute::pop_from_backlog() {
+  try {
+    backlog_.pop();
+    return true;
+  } catch (const Error& error) {
+    updates_.give_up(Reason::aborted, concat("lost what its handlers had sent: ", error.what()));
+    return false;
+  }
 }
 
 bool Chute::may_pass_program(Rank target) const {
@@ -270,7 +298,7 @@ void Chute::drain_backlog() {
     if (is_programs_turn) {
       waiting_.reset();
     } else {
-      backlog_.pop();
+      if (!pop_from_backlog()) return;
       has_drained_ = true;
       awaited_bytes_ = std::min(awaited_bytes_, backlog_.used_bytes());
       stop_.fall(backlog_.used_bytes());
@@ -280,7 +308,7 @@ void Chute::drain_backlog() {
 }
 
 std::size_t Chute::memory_bound_bytes() const {
-  std::size_t bytes = transport_bytes() + backlog_.capacity_bytes();
+  std::size_t bytes = transport_bytes() + backlog_.memory_bound_bytes();
   for (const Holder* const holder : holders_) bytes += holder->memory_bound_bytes();
   return bytes;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "conveyor/allowance.hpp"
 #include "os/text.hpp"
 #include "relay/updates/detail/chute.hpp"
 
@@ -14,6 +15,8 @@ constexpr std::size_t memory_beside_a_conveyor = std::size_t{6} << 20;
 /// An even walk holds about as many arrivals as it sends, and should meet no disk unless they are
 /// millions.
 constexpr std::size_t memory_in_a_walk = std::size_t{64} << 20;
+/// In place of an entry's sender.
+constexpr Rank attachment_mark = -1;
 
 }  // namespace
 
@@ -27,7 +30,9 @@ void Chute::allow_merging(const MergeRule& rule) {
 
 Room Chute::keep_up(std::size_t allowance_bytes) {
   if (updates_.has_given_up_) return Room::none;
-  allowance_bytes_ = cap_bytes().value_or(allowance_bytes);
+  // A cap takes the place of the first allowance, and grows as that would.
+  const std::size_t first_bytes = Allowance{}.bytes();
+  allowance_bytes_ = cap_bytes().value_or(first_bytes) + (allowance_bytes - first_bytes);
   try {
     set_arrivals_aside();
     // An item that is half sent holds room at its target, for which others may wait.
@@ -38,24 +43,26 @@ Room Chute::keep_up(std::size_t allowance_bytes) {
     throw;
   }
   if (may_set_aside()) return Room::left;
-  return cap_bytes() ? Room::none : Room::not_within_the_allowance;
+  return arrivals_.is_full() ? Room::none : Room::not_within_the_allowance;
 }
 
 bool Chute::may_set_aside() const {
-  return !updates_.has_given_up_ &&
+  return !updates_.has_given_up_ && !arrivals_.is_full() &&
          (arrivals_.queued_bytes() < allowance_bytes_ || arrivals_.may_merge());
 }
 
 std::size_t Chute::most_to_set_aside(std::size_t item_bytes) const {
   if (arrivals_.may_merge()) return SIZE_MAX;
-  return std::max<std::size_t>((allowance_bytes_ - arrivals_.queued_bytes()) / item_bytes, 1);
+  std::size_t bytes = allowance_bytes_ - arrivals_.queued_bytes();
+  if (cap_bytes()) bytes = std::min(bytes, Spool::small_block_bytes);
+  return std::max<std::size_t>(bytes / item_bytes, 1);
 }
 
 void Chute::set_aside(Backlog::Entry entry) {
   if (arrivals_.may_merge() && arrivals_.queued_bytes() >= allowance_bytes_) {
     arrivals_.start_merging();
   }
-  enqueue(entry, std::min(cap_bytes().value_or(SIZE_MAX), memory_beside_a_conveyor),
+  enqueue(entry, memory_beside_a_conveyor,
           "waited for a plain conveyor. Call serve() meanwhile, or finish() first");
 }
 
@@ -63,14 +70,31 @@ void Chute::set_aside_for_walk(Backlog::Entry entry) {
   if (updates_.has_given_up_) return;
   if (is_closed_) return give_up_for_finish_in_walk();
   largest_entry_bytes_ = std::max(largest_entry_bytes_, entry.item.size());
-  if (const auto cap = cap_bytes(); cap && arrivals_.queued_bytes() + entry.item.size() > *cap) {
+  enqueue(entry, memory_in_a_walk, "walked their container. Send fewer in one phase");
+  if (arrivals_.is_full()) {
     return updates_.give_up(
         Reason::overflow,
-        concat("was sent more updates of a container, while it walked that, than fit in ", *cap,
-               " bytes. Raise overflow_bytes, or walk a copy of local()"));
+        concat("was sent more updates of a container, while it walked that, than fit in ",
+               backlog_.capacity_bytes(),
+               " bytes, and no disk has room for more of them. Raise overflow_bytes, set TMPDIR to "
+               "a disk that is less than half full, or walk a copy of local()"));
   }
-  enqueue(entry, memory_in_a_walk, "walked their container. Send fewer in one phase");
-  if (is_walk_stopped()) updates_.should_handler_yield_ = true;
+  if (is_walk_stopped()) stop_handler_for_walk();
+}
+
+void Chute::stop_handler_for_walk() {
+  updates_.should_handler_yield_ = true;
+  Chute* const sender = updates_.handling_;
+  if (sender == nullptr || sender == this) return;
+  std::vector<const Chute*>& stops = sender->stopped_by_walks_of_;
+  if (std::ranges::find(stops, this) == stops.end()) stops.push_back(this);
+}
+
+void Chute::hold_back_attachment(std::span<const std::byte> bytes) {
+  if (bytes.size() > UINT32_MAX)
+    throw MisuseError("update_here: a message of over 4 GiB can't wait for an iteration's end");
+  const ThreadGuard::Entry entry{thread_guard()};
+  if (entry && admit_updates_in_place()) set_aside_for_walk({attachment_mark, bytes});
 }
 
 void Chute::enqueue(Backlog::Entry entry, std::size_t most_memory_bytes, const char* meanwhile) {
@@ -104,7 +128,9 @@ void Chute::deliver_all_set_aside(const std::function<void(Backlog::Entry)>& han
 
 void Chute::deliver_oldest(const std::function<void(Backlog::Entry)>& handle) {
   walk_stop_.fall(0);
-  const std::optional<Error> error = arrivals_.pop(handle);
+  const std::optional<Error> error = arrivals_.pop([&](Backlog::Entry entry) {
+    entry.target == attachment_mark ? take_attachment_(entry.item) : handle(entry);
+  });
   has_held_back_ = has_held_back_ && has_set_aside();
   if (!error) return;
   arrivals_.clear();
@@ -119,8 +145,9 @@ bool Chute::is_walk_stopped() const {
 std::size_t Chute::most_to_pull(std::size_t item_bytes) const {
   const std::optional<std::size_t> cap = cap_bytes();
   if (!cap || !is_walked()) return SIZE_MAX;
-  const std::size_t free_bytes = *cap - std::min(*cap, arrivals_.queued_bytes());
-  return std::max<std::size_t>(free_bytes / 2 / item_bytes, 1);
+  const std::size_t used_bytes = arrivals_.queued_bytes();
+  const std::size_t bytes = used_bytes > *cap ? Spool::small_block_bytes : (*cap - used_bytes) / 2;
+  return std::max<std::size_t>(bytes / item_bytes, 1);
 }
 
 const Chute* Chute::obstacle_to_walk() const {

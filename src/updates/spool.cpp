@@ -17,19 +17,17 @@ struct Header {
   std::uint32_t item_bytes;
 };
 
-constexpr std::size_t block_bytes = std::size_t{1} << 20;
-
 }  // namespace
 
-Spool::Spool() = default;
+Spool::Spool(std::size_t block_bytes) : block_bytes_(block_bytes) {}
 Spool::~Spool() = default;
 
 bool Spool::push(Rank from, std::span<const std::byte> item, std::size_t most_memory_bytes) {
   const std::size_t entry_bytes = sizeof(Header) + item.size();
-  if (empty() || blocks_.back().bytes.size() + entry_bytes > block_bytes) {
+  if (empty() || blocks_.back().bytes.size() + entry_bytes > block_bytes_) {
     try {
       Block next;
-      next.bytes.reserve(std::max(block_bytes, entry_bytes + window_slack_bytes));
+      next.bytes.reserve(std::max(block_bytes_, entry_bytes + window_slack_bytes));
       blocks_.push_back(std::move(next));
       // The first may be half read.
       if (blocks_.size() > 2 && memory_bytes() > most_memory_bytes)
@@ -65,18 +63,21 @@ void Spool::pop() {
   if (front_ + window_slack_bytes < blocks_.front().bytes.size()) return;
   blocks_.pop_front();
   front_ = 0;
+  lacks_disk_ = lacks_disk_ && !empty();
 }
 
 void Spool::clear() {
   blocks_.clear();
   file_.reset();
   front_ = used_bytes_ = filed_bytes_ = 0;
+  lacks_disk_ = false;
 }
 
 void Spool::try_to_file(Block& block) {
   if (!file_) file_ = os::ScratchFile::try_make();
   const auto offset = file_ ? file_->try_append(block.bytes) : std::nullopt;
   if (filed_bytes_ == 0 && !offset) file_.reset();
+  lacks_disk_ = !offset;
   if (!offset) return;
   block = {{}, *offset, block.bytes.size(), checksum(block.bytes, *offset)};
   filed_bytes_ += block.size - window_slack_bytes;

@@ -223,9 +223,20 @@ void Updates::follow_owners(const detail::SharedPartitionMap& map) {
   }
 }
 
+void Updates::note_start_of_phases() const {
+  for (const Updates* const each : all_of_generation())
+    each->tell_chutes(detail::StateStep::start_of_phases);
+}
+
 void Updates::note_commit() const {
+  using enum detail::StateStep;
+  for (const Updates* const each : all_of_generation())
+    each->tell_chutes(each == this ? own_commit : commit_of_another);
+}
+
+void Updates::tell_chutes(detail::StateStep step) const {
   for (const Chute* const chute : chutes_) {
-    if (chute->at_commit_) chute->at_commit_();
+    if (chute->at_step_of_state_) chute->at_step_of_state_(step);
   }
 }
 
@@ -275,6 +286,7 @@ void Updates::begin_phase_if_needed() {
     chute->begin(chute == leader_ ? Ending::when_quiet : Ending::when_closed);
     chute->brake_bytes_ = chute->backlog_.capacity_bytes() / 2;
     chute->stopped_by_.clear();
+    chute->stopped_by_walks_of_.clear();
     chute->heeds_large_calls_.clear();
     chute->status_ = Status::working;
     chute->is_closed_ = false;
@@ -461,7 +473,9 @@ void Updates::enter(State state) {
 /// A mailbox's handler may do all that the program may, so most changes of state change nothing.
 void Updates::update_clearances() {
   const bool is_restricted = handling_ != nullptr && !handling_->is_mailbox();
-  const Conditions conditions{.restricted_handler = is_restricted ? handling_ : nullptr,
+  const bool may_send = is_restricted && handling_->reach_ == Reach::earlier;
+  const Conditions conditions{.is_restricted = is_restricted,
+                              .restricted_sender = may_send ? handling_ : nullptr,
                               .is_in_phase = state_ != State::between_phases,
                               .needs_flag = work_flag_.is_watched() && handling_ == nullptr,
                               .has_given_up = has_given_up_};

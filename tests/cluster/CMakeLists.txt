@@ -397,6 +397,8 @@ add_scenarios(light SHAPES 3:3:1 SCENARIOS
   CalmOrNot.AMapThatIsGivenAnEmptyPartKeepsItsOwners
   CalmOrNot.AnArrayTakesNoPartThatIsPlacedInAnotherWay
   CalmOrNot.AnswersMustBeTakenBeforeTheCommit
+  CalmOrNot.SoMustThoseOfAnotherUpdatesIfAPhaseHasAsked
+  CalmOrNot.AContainerThatIsLocalToASliceIsToldWhereItBelongs
   CalmOrNot.ASliceCanNotFinishThePhase)
 add_scenarios(light SHAPES 2:2:1 SCENARIOS
   Accessors.AnyOperationSeesPackedListsThatItsPartWasGiven
@@ -471,6 +473,22 @@ add_scenarios(light SHAPES 5:2:2 7:3:3 7:3:3:lanes SCENARIOS
   OverflowStop.CirclesThroughEveryHopAndTwoMailboxesEndInOverflow
   OverflowStop.CirclesOfItemsThatNeedAHallEndInOverflow
   OverflowStop.ATargetThatWaitsInABarrierForTheHandlerIsPartOfACircle)
+add_scenarios(light SHAPES 3:2:1 SCENARIOS
+  BeyondTheCap.OneCallMaySendAnyAmountInOrderAndWithinTheBound
+  BeyondTheCap.ACircleThatEndsIsDone
+  BeyondTheCap.LargeCallsInTwoMailboxesFeedLaterOnes
+  BeyondTheCap.APauseOnlyDelaysSeveralHandlersOfALaterMailbox
+  BeyondTheCap.AWalkMaySendItsOwnPartAnyAmount
+  BeyondTheCap.UpdatesWaitForATargetInAPlainEpoch
+  BeyondTheCap.MessagesWaitForAWalkInTheFile
+  BoundedMemory.MessagesThatWaitForAWalkKeepTheirKeysAndOrder
+  BoundedMemory.AWalkThatWaitsForAPausedTargetHoldsBackMessages)
+add_scenarios(heavy SHAPES 1:1:1 SCENARIOS
+  BoundedMemory.MessagesWaitInNoBuffer
+  BoundedMemory.ChangesThatAreGivenUpTakeNoMemory
+  BoundedMemory.ALongListOfWideElementsGrowsInPlace
+  BoundedMemory.SoDoesOneThatNoBatchBeginsWith)
+add_scenarios(heavy SHAPES 3:3:1 SCENARIOS BoundedMemory.RestoredListsLeaveNoCopyInTheHeap)
 # Heavy, since a sanitizer ends a process whose allocation fails.
 add_scenarios(heavy SHAPES 3:1:1 SCENARIOS Handlers.WhenMemoryRunsOutThePhaseFailsEverywhere
   RefusedMemory.InACollective RefusedMemory.InACombiner RefusedMemory.InAThreadHandle

@@ -36,6 +36,7 @@ void commit_deed(const std::string& deed, relay::Job& job, relay::Mailbox<pid_t>
   if (deed == "abort-and-exit") std::_Exit(1);
   if (deed == "misuse") job.abort("the input is corrupt", relay::Reason::misuse);
   if (deed == "throw") throw std::runtime_error{"the input is corrupt"};
+  if (deed == "overflow") ::setenv("TMPDIR", "/nonexistent", /*overwrite=*/1);
   for (int sent = 0; deed == "overflow" && sent < many; ++sent) mailbox.send(0, 0);
 }
 

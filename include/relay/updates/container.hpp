@@ -187,6 +187,7 @@ class Container {
   }
 
   detail::KeptPart& kept_part() { return kept_; }
+  detail::Chute& chute() { return chute_; }
   void reserve_share_of(std::uint64_t keys) requires detail::CanErase<Part> {
     part_.reserve_share_of(keys);
   }

@@ -41,7 +41,7 @@ class Gather {
                  }}),
         questions_(updates, detail::Reach::earlier, detail::labelled<Question>(options),
                    detail::Puller{[this](Conveyor<Question>& asked) { return answer(asked); }}) {
-    questions_.at_commit([this] { has_outlasted_a_commit_ = sheet_.next_number() > 0; });
+    questions_.at_step_of_state([this](detail::StateStep step) { note_step(step); });
   }
 
   /// An answer may or may not reflect updates of the same phase. A list is read all at once.
@@ -137,12 +137,23 @@ class Gather {
   /// By value, so that the key need not be in memory on the fast path.
   [[gnu::noinline]] void ask_slowly(const Key key) { ask(std::span{&key, 1}); }
 
+  /// What was asked of another Updates before a State's phases began, a retry asks again.
+  void note_step(detail::StateStep step) {
+    const std::uint64_t asked = sheet_.next_number();
+    if (step == detail::StateStep::start_of_phases) {
+      asked_before_phases_ = asked;
+    } else if (asked > (step == detail::StateStep::own_commit ? 0 : asked_before_phases_)) {
+      has_outlasted_a_commit_ = true;
+    }
+  }
+
   typename Sheet::Answers take() {
     if (!sheet_.is_complete()) {
       throw MisuseError(updates_.failure() ? "take_answers: the phase failed, so some are missing"
                                            : "take_answers: some are missing. Call finish() first");
     }
     typename Sheet::Answers answers = sheet_.take();
+    asked_before_phases_ = 0;
     if (std::exchange(has_outlasted_a_commit_, false)) {
       throw MisuseError(
           "take_answers: some were asked for before the last commit, which does not keep them, so "
@@ -239,6 +250,7 @@ class Gather {
   const Part& part_;
   const detail::KeptPart& kept_;
   Sheet sheet_;
+  std::uint64_t asked_before_phases_ = 0;
   bool has_outlasted_a_commit_ = false;
   // In this order, because a handler may send only to what was made before it.
   detail::TypedChute<Reply> replies_;

@@ -1,13 +1,14 @@
 // A hash map whose updates carry a Message, such as HashMap<Key, std::string, Assign>.
 //
-// The message travels in a mailbox. At the owner it is held under a ticket, and the ticket takes
-// the path of any update in place, so it waits for a walk and a State keeps the result.
+// The message travels in a mailbox. At the owner a ticket stands for it, and takes the path of any
+// update in place, so a State keeps the result. If the ticket must wait for a walk, the message's
+// bytes wait just before it. No ticket waits in a table's buffer.
 #pragma once
 
 #include <concepts>
 #include <cstdint>
 #include <memory>
-#include <unordered_map>
+#include <span>
 #include <utility>
 
 #include "relay/updates/hash_map.hpp"
@@ -17,7 +18,7 @@
 namespace relay {
 namespace detail {
 
-enum class MessageTicket : std::uint64_t {};
+enum class MessageTicket : std::uint64_t { at_hand, held_back };
 
 /// Applies the program's operation with the message that a ticket stands for. Copies share those.
 template <typename Key, typename Value, typename Operation, typename Argument>
@@ -26,22 +27,25 @@ class WithHeldMessage {
   explicit WithHeldMessage(Operation operation)
       : shared_(std::make_shared<Shared>(Shared{std::move(operation)})) {}
 
-  MessageTicket hold(const Argument& message) const {
-    const MessageTicket ticket{shared_->tickets++};
-    shared_->held.emplace(ticket, message);
-    return ticket;
+  /// It must live until its ticket has been applied.
+  void keep_at_hand(const Argument& message) const { shared_->at_hand = &message; }
+  /// The next ticket that was held back stands for this.
+  void take_held_back(std::span<const std::byte> bytes) const {
+    Reader reader{{reinterpret_cast<const char*>(bytes.data()), bytes.size()}};
+    take_message(reader, shared_->held_back);
   }
 
   auto operator()(const Key& key, Value& value, const MessageTicket& ticket) const {
-    const auto message = shared_->held.extract(ticket);
-    return operate(shared_->operation, key, value, std::as_const(message.mapped()));
+    const Argument& message =
+        ticket == MessageTicket::at_hand ? *shared_->at_hand : shared_->held_back;
+    return operate(shared_->operation, key, value, message);
   }
 
  private:
   struct Shared {
     Operation operation;
-    std::unordered_map<MessageTicket, Argument> held = {};
-    std::uint64_t tickets = 0;
+    const Argument* at_hand = nullptr;
+    Argument held_back = {};
   };
 
   std::shared_ptr<Shared> shared_;
@@ -76,7 +80,8 @@ class HashMap<Key, Value, Operation, Argument>
   }
 
   void update_here(const Key& key, const Argument& argument) {
-    Base::update_here(key, holding_.hold(argument));
+    // It may be a value of this map, which the update can move.
+    apply_here(key, Argument(argument));
   }
 
   std::size_t memory_bound_bytes() const {
@@ -85,14 +90,35 @@ class HashMap<Key, Value, Operation, Argument>
 
  private:
   HashMap(const Holding& holding, Updates& updates, const UpdateOptions& options)
-      : Base(updates, options, holding),
+      : Base(updates, without_buffer(options), holding),
         holding_(holding),
         mailbox_(
             updates,
             [this](const Update& update, Rank /*from*/) {
-              update_here(update.first, update.second);
+              apply_here(update.first, update.second);
             },
-            detail::labelled<HashMap>(options)) {}
+            detail::labelled<HashMap>(options)) {
+    this->chute().take_attachments_with(
+        [holding](std::span<const std::byte> bytes) { holding.take_held_back(bytes); });
+  }
+
+  static UpdateOptions without_buffer(UpdateOptions options) {
+    options.may_reorder_keys = false;
+    return options;
+  }
+
+  void apply_here(const Key& key, const Argument& argument) {
+    if (!this->chute().is_walked()) {
+      const detail::ThreadGuard::Entry entry{this->chute().thread_guard()};
+      if (!entry || !this->chute().admit_updates_in_place()) return;
+      holding_.keep_at_hand(argument);
+      return Base::update_here(key, detail::MessageTicket::at_hand);
+    }
+    detail::Bytes bytes;
+    detail::put_message(bytes, argument);
+    this->chute().hold_back_attachment(std::as_bytes(std::span{bytes}));
+    Base::update_here(key, detail::MessageTicket::held_back);
+  }
 
   Holding holding_;
   Mailbox<Update> mailbox_;

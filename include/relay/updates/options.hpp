@@ -14,12 +14,13 @@ struct UpdateOptions {
   /// For the conveyor that carries the container's updates.
   ConveyorOptions conveyor;
   /// The cap on overflow memory, where updates from handlers wait while the conveyor is busy. Each
-  /// takes its size and 8 bytes. At the cap the phase fails everywhere with Reason::overflow.
+  /// takes its size and 8 bytes. Beyond the cap they go to a scratch file, and if no disk has room
+  /// for that, the phase fails everywhere with Reason::overflow.
   /// Default: none. 4 MiB are set aside for a mailbox and 64 KiB otherwise, and more is taken as
-  /// needed. A cap also limits what is set aside while the program waits for a plain conveyor.
+  /// needed. A cap also limits the memory of what waits for an iteration or a plain conveyor.
   /// A cap gains a bound on that memory; no figure was measured for it. It is off because a default
-  /// cap failed sound walks and searches, and a pause of 5 s. Set it if failing the phase is better
-  /// than using up the memory. See journal/bugs/39-overflow.md.
+  /// cap would fail sound programs on hosts without a disk. Set it if the disk, or a failed phase,
+  /// is better than using up the memory. See journal/2820-beyond-a-cap-lies-a-file.md.
   std::optional<std::size_t> overflow_bytes;
   /// For a ByteMailbox: the memory in which arriving items are put together. One item of the
   /// largest size always has room, even if that takes more.

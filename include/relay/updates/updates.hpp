@@ -53,6 +53,9 @@ struct JobOwners {
   bool are_settled = false;
 };
 
+/// Of any State of the generation, whose Updates may be another.
+enum class StateStep : std::uint8_t { start_of_phases, own_commit, commit_of_another };
+
 enum class CostOfBytes : std::uint8_t { cheap, to_be_measured, dear };
 }  // namespace detail
 
@@ -139,8 +142,11 @@ class Updates {
   bool needs_same_owners() const;
   /// Every container of the generation takes that map. What the State keeps is then void.
   void follow_owners(const detail::SharedPartitionMap& map);
+  /// What has been done so far, every later attempt does again.
+  void note_start_of_phases() const;
   /// A State has committed a phase, which no later attempt makes again.
   void note_commit() const;
+  void tell_chutes(detail::StateStep step) const;
 
   /// For a constructor, which has no way to drop what it was asked for. Throws MisuseError.
   void require_admitted(const detail::ThreadGuard::Entry& entry) const;
@@ -224,7 +230,9 @@ class Updates {
   bool has_served_any_ = false;
   /// What the clearances of all chutes were last worked out from.
   struct Conditions {
-    const detail::Chute* restricted_handler = nullptr;
+    bool is_restricted = false;
+    /// Null if that handler may send nowhere.
+    const detail::Chute* restricted_sender = nullptr;
     bool is_in_phase = false;
     bool needs_flag = false;
     bool has_given_up = false;

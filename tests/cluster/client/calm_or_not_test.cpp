@@ -117,6 +117,37 @@ TEST_F(CalmOrNot, AnswersMustBeTakenBeforeTheCommit) {
   ASSERT_EQ(state.run(4, look_up), Status::done);
 }
 
+TEST_F(CalmOrNot, SoMustThoseOfAnotherUpdatesIfAPhaseHasAsked) {
+  relay::Checkpoints checkpoints;
+  relay::Updates beside{job};
+  relay::Array<Word> sevens{beside, keys, relay::Initial{Word{7}}};
+  relay::Gather gather{beside, sevens};
+  relay::State state{checkpoints, updates};
+  const auto ask = [&](Word /*phase*/) {
+    gather.ask(1);
+    EXPECT_EQ(beside.finish(), Status::done);
+  };
+  ASSERT_EQ(state.restore(), Status::done);
+  ask(0);
+  ASSERT_EQ(state.run(2, [](Word /*phase*/) {}), Status::done);
+  EXPECT_THAT(gather.take_answers(), ElementsAre(7));
+  ASSERT_EQ(state.run(3, ask), Status::done);
+  EXPECT_THAT([&] { static_cast<void>(gather.take_answers()); }, refused_for("before the commit"));
+}
+
+TEST_F(CalmOrNot, AContainerThatIsLocalToASliceIsToldWhereItBelongs) {
+  relay::Checkpoints checkpoints;
+  relay::State state{checkpoints, updates};
+  const auto make = [](Word /*slice*/, relay::Updates& phases) {
+    relay::Array<Word> own{phases, keys};
+    own.add(0, 1);
+  };
+  ASSERT_EQ(state.run_resumable(relay::Phase{0}, ranks, make, updates), Status::failed);
+  EXPECT_EQ(job.failure().value().reason, relay::Reason::misuse);
+  EXPECT_THAT(job.failure().value().message, HasSubstr("Make it before that call"));
+  expect_recovery(ranks);
+}
+
 TEST_F(CalmOrNot, ASliceCanNotFinishThePhase) {
   relay::Checkpoints checkpoints;
   relay::Array<Word> counts{updates, keys};

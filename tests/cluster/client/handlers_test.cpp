@@ -203,6 +203,7 @@ TEST_F(Handlers, WhenMemoryRunsOutThePhaseFailsEverywhere) {
 }
 
 TEST_F(Handlers, AtTheCapThePhaseFailsEverywhereWithinTheBound) {
+  deny_scratch_files();
   const std::size_t heap_before = heap_bytes();
   // Only the last rank multiplies its items, so the others must hear of the overflow from it.
   relay::Mailbox<Word> bomb{updates,
@@ -211,7 +212,9 @@ TEST_F(Handlers, AtTheCapThePhaseFailsEverywhereWithinTheBound) {
                               bomb.send(job.size() - 1, item);
                             },
                             {.conveyor = tiny_buffers, .overflow_bytes = 300'000}};
-  EXPECT_EQ(bomb.memory_bound_bytes(), bomb.statistics().memory_bound_bytes + 300'000);
+  constexpr std::size_t way_to_the_file_bytes = 192 << 10;
+  EXPECT_EQ(bomb.memory_bound_bytes(),
+            bomb.statistics().memory_bound_bytes + 300'000 + way_to_the_file_bytes);
   EXPECT_EQ(updates.memory_bound_bytes(), bomb.memory_bound_bytes());
   bomb.send(job.size() - 1, 0);
 

@@ -378,6 +378,7 @@ TEST_F(Maps, AFinishInAWalkThatHoldsUpdatesFailsThePhase) {
 }
 
 TEST_F(Maps, AWalkHoldsNoMoreThanTheCap) {
+  deny_scratch_files();
   relay::UpdateOptions capped = tight;
   capped.overflow_bytes = 4096;
   relay::HashMap<Word, Word> map{updates, capped};

@@ -1,4 +1,5 @@
-// A pause fills no overflow memory, and a circle of handlers still gets all of its cap and no more.
+// A pause fills no overflow memory, and a circle of handlers still gets all of its cap. Without a
+// disk it gets no more.
 #include <gmock/gmock.h>
 #include <unistd.h>
 
@@ -22,6 +23,9 @@ using Word = std::uint64_t;
 
 class OverflowStop : public UpdatesScenario {
  protected:
+  /// The stops must keep to the cap by themselves.
+  OverflowStop() { deny_scratch_files(); }
+
   static constexpr Word cap_items = 1 << 16;
   static constexpr Word large_call = cap_items * 3 / 4;
   static constexpr Word copies_each = 3;

@@ -144,6 +144,7 @@ TEST_F(Recovery, FollowsAProcessThatRegroups) {
 }
 
 TEST_F(Recovery, DoesNotRetryAnOverflow) {
+  ::setenv("TMPDIR", "/nonexistent", /*overwrite=*/1);
   expect_no_retry(Reason::overflow, "the same overflow would come again", [](Job& current) {
     relay::Updates updates{current};
     relay::Mailbox<int> bomb{updates,

@@ -83,6 +83,7 @@ TEST_F(Standstill, ABarrierBeforeAFinishOfOneThatHasHelpers) {
 }
 
 TEST_F(Standstill, MoreThanACapForATargetInAConstructor) {
+  deny_scratch_files();
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(1, 1);
   const relay::Conveyor<Word> second{job};
@@ -92,6 +93,7 @@ TEST_F(Standstill, MoreThanACapForATargetInAConstructor) {
 }
 
 TEST_F(Standstill, MoreThanACapForATargetOnAnotherNode) {
+  deny_scratch_files();
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(ranks - 1, 1);
   const relay::Conveyor<Word> second{job};
@@ -130,6 +132,7 @@ TEST_F(Standstill, LoggedEpochsInDifferingOrder) {
 }
 
 TEST_F(Standstill, LoggedCapBesideALoop) {
+  deny_scratch_files();
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   plain.begin();
   for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(1, 1);
@@ -139,6 +142,7 @@ TEST_F(Standstill, LoggedCapBesideALoop) {
 }
 
 TEST_F(Standstill, AlsoWithItemsThatNobodyReads) {
+  deny_scratch_files();
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   Milestone has_begun{job};
   const auto last = static_cast<relay::Rank>(ranks - 1);

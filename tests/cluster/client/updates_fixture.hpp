@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <cstdlib>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,9 @@ class UpdatesScenario : public testing::Test {
     options.conveyor.label = label;
     return options;
   }
+
+  /// As on a host without a disk, where a cap on memory is a cap on what waits.
+  static void deny_scratch_files() { ::setenv("TMPDIR", "/nonexistent", /*overwrite=*/1); }
 
   /// Throws unless the phase is done.
   void finish() {

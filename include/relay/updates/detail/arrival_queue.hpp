@@ -27,7 +27,7 @@ class ArrivalQueue final : public Holder {
   /// The slack of a window follows them.
   using Entry = Backlog::Entry;
 
-  ArrivalQueue();
+  explicit ArrivalQueue(std::optional<std::size_t> cap_bytes = std::nullopt);
   ~ArrivalQueue();
 
   void allow_merging(const MergeRule& rule) { merge_rule_ = rule; }
@@ -38,8 +38,13 @@ class ArrivalQueue final : public Holder {
   /// In memory or in a file, and without what has been merged.
   std::size_t queued_bytes() const { return spool_.used_bytes(); }
   std::size_t merged_bytes() const;
+  /// Whether its memory has passed the cap, since no disk has taken the rest.
+  bool is_full() const {
+    return cap_bytes_ && spool_.lacks_disk() && spool_.memory_bytes() > *cap_bytes_;
+  }
 
-  /// Past `most_memory_bytes`, they go to a scratch file. False if the system refuses memory.
+  /// Past `most_memory_bytes` or the cap, they go to a scratch file. False if the system refuses
+  /// memory.
   [[nodiscard]] bool push(Entry entry, std::size_t most_memory_bytes);
   /// Hands on the oldest entry. Merged ones come all at once, so that the program never sees an
   /// update without those before it. Returns the error if the file does not give an entry back.
@@ -54,6 +59,7 @@ class ArrivalQueue final : public Holder {
  private:
   void pop_merged(const std::function<void(Entry)>& handle);
 
+  std::optional<std::size_t> cap_bytes_;
   Spool spool_;
   std::optional<MergeRule> merge_rule_;
   /// What came after all that the spool has. Null if nothing did.

@@ -11,6 +11,8 @@
 
 namespace relay::detail {
 
+class Spool;
+
 class Backlog {
  public:
   struct Entry {
@@ -19,23 +21,29 @@ class Backlog {
   };
 
   /// Pages are touched only as the queue grows. If it may grow past its capacity, what it takes for
-  /// that is given back as it empties.
-  explicit Backlog(std::size_t capacity_bytes, bool may_grow = false)
-      : ring_(capacity_bytes), may_grow_(may_grow) {}
+  /// that is given back as it empties. If not, the rest goes to a scratch file.
+  explicit Backlog(std::size_t capacity_bytes, bool may_grow = false);
+  ~Backlog();
 
   bool empty() const { return size_ == 0; }
   std::size_t size() const { return size_; }
   std::size_t used_bytes() const { return used_bytes_; }
   std::size_t capacity_bytes() const { return ring_.capacity_bytes(); }
   bool may_grow() const { return may_grow_; }
-  /// The memory that it holds now, beyond its capacity.
-  std::size_t grown_bytes() const { return grown_bytes_; }
+  /// The capacity, and what leads to and from the file. Very large items there come on top.
+  std::size_t memory_bound_bytes() const;
+  /// What it holds now beyond its capacity, in memory or in the file.
+  std::size_t grown_bytes() const;
 
-  /// False if there is no room: at the capacity, or if it may grow, when the system refuses memory.
-  [[nodiscard]] bool push(Rank target, std::span<const std::byte> item);
+  enum class Push : std::uint8_t { taken, lacks_memory, lacks_disk };
+
+  /// Unless it is taken, clear() must follow.
+  [[nodiscard]] Push push(Rank target, std::span<const std::byte> item);
   /// The item stays where it is until the next push() or pop().
-  Entry front() const { return (ring_.empty() ? extensions_.front() : ring_).front(); }
+  Entry front() const;
+  /// If the file does not give the next item back, this drops all and throws.
   void pop();
+  void clear();
 
  private:
   /// Each item lies in one piece, so pieces at the end and in the middle may go unused.
@@ -49,6 +57,7 @@ class Backlog {
     [[nodiscard]] bool push(Rank target, std::span<const std::byte> item);
     Entry front() const;
     void pop();
+    void clear() { front_ = back_ = wrapped_back_ = 0; }
     /// Moves the entries to the start, which leaves all free room in one piece.
     void compact();
 
@@ -62,12 +71,13 @@ class Backlog {
     std::size_t wrapped_back_ = 0;
   };
 
-  bool make_room(std::size_t entry_bytes);
-  Ring& newest() { return extensions_.empty() ? ring_ : extensions_.back(); }
+  Push push_beyond_the_capacity(Rank target, std::span<const std::byte> item);
 
   Ring ring_;
   /// Their entries come after those of ring_. None is empty.
   std::list<Ring> extensions_;
+  /// So do these. Null while it would be empty.
+  std::unique_ptr<Spool> spool_;
   bool may_grow_;
   std::size_t size_ = 0;
   std::size_t used_bytes_ = 0;

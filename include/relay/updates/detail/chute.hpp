@@ -69,8 +69,17 @@ class Chute : public ConveyorClient {
   /// What a State saves of the container that this chute serves.
   void set_kept_part(const KeptPart* part) { kept_part_ = part; }
 
-  /// It is called whenever a State of its Updates has committed a phase.
-  void at_commit(std::function<void()> call) { at_commit_ = std::move(call); }
+  void at_step_of_state(std::function<void(StateStep)> call) {
+    at_step_of_state_ = std::move(call);
+  }
+
+  /// For an update in place of a part that is walked, which has more bytes than its record. Those
+  /// wait just before it, and go to `take` when their turn has come.
+  void hold_back_attachment(std::span<const std::byte> bytes);
+  void take_attachments_with(std::function<void(std::span<const std::byte>)> take) {
+    take_attachment_ = std::move(take);
+  }
+  bool is_walked() const { return walk_guard_ != nullptr && walk_guard_->is_walked(); }
 
   /// See update_sum.hpp. It needs a Pass or an Entry.
   [[gnu::always_inline]] void add_to_update_sum(std::uint64_t terms) { update_sum_ += terms; }
@@ -110,6 +119,8 @@ class Chute : public ConveyorClient {
  protected:
   Chute(Updates& updates, Reach reach, const UpdateOptions& options);
   ~Chute();
+  /// Call it before the conveyor goes, which can't say what the program has done wrong.
+  void note_destruction();
 
   /// Whether a send may go straight to the conveyor, and if so whether it must raise the work flag.
   enum class Clearance : unsigned char { clear, clear_with_flag, none };
@@ -149,7 +160,6 @@ class Chute : public ConveyorClient {
 
   /// While its part is walked, nothing is delivered.
   void set_walk_guard(const WalkGuard& guard) { walk_guard_ = &guard; }
-  bool is_walked() const { return walk_guard_ != nullptr && walk_guard_->is_walked(); }
   void note_batch() { ++batches_pulled_; }
   /// For a batch in deliver().
   std::size_t most_to_pull(std::size_t item_bytes) const;
@@ -220,6 +230,8 @@ class Chute : public ConveyorClient {
   bool is_idle() const { return !waiting_ && backlog_.empty() && !holds_updates(); }
   /// Fails the phase if there is no room.
   bool add_to_backlog(Rank target, std::span<const std::byte> item);
+  /// Fails the phase if the scratch file has lost the next item.
+  bool pop_from_backlog();
   /// Whether a handler's item may leave before the one for which the program waits.
   bool may_pass_program(Rank target) const;
   std::optional<std::size_t> cap_bytes() const;
@@ -227,6 +239,8 @@ class Chute : public ConveyorClient {
   void enqueue(Backlog::Entry entry, std::size_t most_memory_bytes, const char* meanwhile);
   /// No more should be pulled while the walk may be waiting for a paused process.
   bool is_walk_stopped() const;
+  /// For a walk that is stopped: the running handler, if any, gets no more items meanwhile.
+  void stop_handler_for_walk();
   /// The phase can't end before the walk does, nor the walk before the phase.
   void give_up_for_finish_in_walk();
   /// Returns whether none is left.
@@ -261,7 +275,8 @@ class Chute : public ConveyorClient {
   /// Counts the chutes that were made before this one.
   std::size_t number_ = 0;
   const KeptPart* kept_part_ = nullptr;
-  std::function<void()> at_commit_;
+  std::function<void(StateStep)> at_step_of_state_;
+  std::function<void(std::span<const std::byte>)> take_attachment_;
   std::vector<Holder*> holders_{&arrivals_};
   Status status_ = Status::done;
   /// What the last advance() was told.
@@ -278,6 +293,8 @@ class Chute : public ConveyorClient {
   OverflowStop stop_;
   /// The chutes whose overflow memory this one's handler has added to, and now waits for.
   std::vector<Chute*> stopped_by_;
+  /// The same for those whose parts it has updated in place while they were walked.
+  std::vector<const Chute*> stopped_by_walks_of_;
   /// For this phase, by the other chute: whether the handler waits for any large call there. It
   /// does once it has added to that overflow memory, and does not once that has made a circle.
   std::map<const Chute*, bool> heeds_large_calls_;

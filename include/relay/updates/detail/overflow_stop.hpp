@@ -22,10 +22,11 @@ class OverflowStop {
 
  private:
   /// A handler can't stop in the middle of a call, which may need the other half of what is free.
+  /// Beyond a cap, items go to a file, and the mark rises as it does without one.
   std::size_t mark_above(std::size_t used_bytes) const {
     constexpr std::size_t least_step_bytes = std::size_t{64} << 20;
-    return cap_bytes_ ? std::midpoint(used_bytes, std::max(used_bytes, *cap_bytes_))
-                      : used_bytes + std::max(least_step_bytes, used_bytes / 2);
+    if (cap_bytes_ && used_bytes <= *cap_bytes_) return std::midpoint(used_bytes, *cap_bytes_);
+    return used_bytes + std::max(least_step_bytes, used_bytes / 2);
   }
 
   std::optional<std::size_t> cap_bytes_;

@@ -43,7 +43,7 @@ class TypedChute : public Chute {
         deliver_([this, handle = std::move(handler)]() mutable { deliver_to(handle); }) {}
   TypedChute(const TypedChute&) = delete;
   TypedChute& operator=(const TypedChute&) = delete;
-  virtual ~TypedChute() = default;
+  virtual ~TypedChute() { note_destruction(); }
 
   template <Target Kind = Target::any>
   [[gnu::always_inline]] void send(Rank target, const T& item) {
