@@ -34,3 +34,18 @@ A supervisor brought every launcher back with `--rejoin`, 30 s after it had ende
 | A lasting split in half | All 256 were told after 30 to 33 s. One half regrouped, and rightly found the commit gone |
 
 In the failing row, the slow host sent 3,700 segments a second and opened 50 to 100 calls a second, while the job had nothing to send. A healthy host sent 2,300 segments a second. So Relay's own traffic filled that link.
+
+## 1,000 nodes, emulated on 500 machines
+
+1,000 machines were refused again. So each of 500 ran two launchers of 8 processes, which puts four times the agents' probes on one core. Each column is one job, and both verified.
+
+| | 711d4c15 | With the slower probes of ff3f3dc9 |
+|---|---|---|
+| From the first launcher's start to the first restore's end | 86 s | 54 s |
+| A round of 8 billion counts | Not ended after 142 s; 166 s | 100 s; 121 s |
+| A killed process is told to the first host, and to the last | 2.8 and 4.3 s | 9.7 and 14.2 s |
+| From the kill to the restore's end | 17 s | 34 s, with a commit to restore |
+| TCP segments a second from a machine that waits | 13,000 | 6,800 |
+
+**So the job starts, verifies and outlives a kill, but a round takes four to six times what it does on 256 machines.** At 711d4c15 the median machine was 42% idle while it waited, and the slowest had 31% of its time stolen and none idle.
+The second kill came while all cores were full, 3 s into a round, and the first while most waited. We did not trace how much of its late news that explains. Row 65 stays.
