@@ -34,7 +34,7 @@ auto bulk_count() {
 /// Adds 1 to key_at(0), key_at(1) and so on, and all must wait.
 template <typename Key, typename Value>
 void defer_ones(CountingTable<Key, Value>& table, Word count, auto key_at) {
-  table.allow_log(std::numeric_limits<std::size_t>::max(), WorkFlag{nullptr});
+  table.allow_log(std::numeric_limits<std::size_t>::max());
   table.unsettled().reserve(keys);
   std::vector<typename Batch<Key, Value>::Update> updates;
   for (Word index = 0; index < count; ++index) updates.push_back({key_at(index), 1});

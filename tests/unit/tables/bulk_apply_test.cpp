@@ -49,7 +49,7 @@ void expect_serial_result(Vectors widest, const InitialValue<Value>& initial = {
   Operation operation;
   const Eager<BulkApply<Key, Value, Operation, Argument, AddsOne>> bulk{operation, initial, widest};
   BufferedTable<HashTable<Key, Value>> table;
-  table.allow_log(std::numeric_limits<std::size_t>::max(), WorkFlag{nullptr});
+  table.allow_log(std::numeric_limits<std::size_t>::max());
   table.unsettled().reserve((std::size_t{4} << 20) /
                             sizeof(typename BucketLayout<Key, Value>::Slot));
   std::vector<std::optional<Value>> model(keys);
@@ -110,7 +110,7 @@ TEST(BulkApply, ALaneMayHaveSeveralSegmentsThatSplit) {
   Add add;
   const InitialValue<Word> zero;
   BufferedTable<HashTable<Word, Word>> table;
-  table.allow_log(std::numeric_limits<std::size_t>::max(), WorkFlag{nullptr});
+  table.allow_log(std::numeric_limits<std::size_t>::max());
   table.unsettled().reserve(300'000);
   const auto prefix_of = table.unsettled().prefixes();
   std::vector<Batch<Word, Word>::Update> updates;

@@ -32,7 +32,7 @@ class Program {
   using Model = std::unordered_map<Key, List>;
 
   explicit Program(Word seed) : random_(seed) {
-    table_.allow_log(std::numeric_limits<std::size_t>::max(), WorkFlag{nullptr});
+    table_.allow_log(std::numeric_limits<std::size_t>::max());
   }
 
   void append_later(std::size_t count) {
