@@ -94,6 +94,7 @@ class Fence(CaseTest):
     def test_one_that_has_ended_without_a_commit_has_overtaken_nobody(self):
         for variables in [{}, {"LOSE_ONE": "1"}]:
             shutil.rmtree(self.directory, ignore_errors=True)
+            (self.folder / "release").unlink(missing_ok=True)
             with self.held_job(2, 5, "WAIT_IN_PHASE_3", **variables) as later:
                 self.assertEqual(self.phases(0), ["restored 3"])
             self.assertEqual(later[-1], "committed 5", later)
