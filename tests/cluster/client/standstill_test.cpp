@@ -67,6 +67,15 @@ TEST_F(Standstill, AnExtraConveyorBeforeAFinish) {
   expect_misuse("waits for rank 0 to finish a phase");
 }
 
+TEST_F(Standstill, AFinishInsideAnEpochThatLoopsAwait) {
+  const relay::Array<Word> counts{updates, ranks};
+  plain.begin();
+  while (self != 2 && plain.advance(true) == relay::Status::working)
+    std::this_thread::sleep_for(5ms);
+  EXPECT_EQ(updates.finish(), relay::Status::failed);
+  expect_misuse("inside which rank 2 has called finish()");
+}
+
 TEST_F(Standstill, ABarrierBeforeAFinishOfOneThatHasHelpers) {
   relay::Collectives all{job};
   relay::HashMap<Word, Word> counts{updates};
@@ -83,6 +92,7 @@ TEST_F(Standstill, ABarrierBeforeAFinishOfOneThatHasHelpers) {
 }
 
 TEST_F(Standstill, MoreThanACapForATargetInAConstructor) {
+  deny_scratch_files();
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(1, 1);
   const relay::Conveyor<Word> second{job};
@@ -92,6 +102,7 @@ TEST_F(Standstill, MoreThanACapForATargetInAConstructor) {
 }
 
 TEST_F(Standstill, MoreThanACapForATargetOnAnotherNode) {
+  deny_scratch_files();
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(ranks - 1, 1);
   const relay::Conveyor<Word> second{job};
@@ -106,9 +117,10 @@ bool is_released() {
 
 TEST_F(Standstill, LoggedFinishBesideALoop) {
   const relay::Array<Word> counts{updates, ranks};
-  plain.begin();
+  if (self == 0) plain.begin();
   while (self == 0 && !is_released()) ASSERT_TRUE(still_working(plain, true));
   finish();
+  if (self != 0) plain.begin();
   close_epoch();
 }
 
@@ -130,6 +142,7 @@ TEST_F(Standstill, LoggedEpochsInDifferingOrder) {
 }
 
 TEST_F(Standstill, LoggedCapBesideALoop) {
+  deny_scratch_files();
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   plain.begin();
   for (Word step = 0; self == 0 && step < 200'000; ++step) counts.add(1, 1);
@@ -139,6 +152,7 @@ TEST_F(Standstill, LoggedCapBesideALoop) {
 }
 
 TEST_F(Standstill, AlsoWithItemsThatNobodyReads) {
+  deny_scratch_files();
   relay::Array<Word> counts{updates, ranks, {.conveyor = tiny_buffers, .overflow_bytes = 4096}};
   Milestone has_begun{job};
   const auto last = static_cast<relay::Rank>(ranks - 1);
@@ -162,10 +176,11 @@ TEST_F(Standstill, AlsoWithItemsThatNobodyReads) {
 
 TEST_F(Standstill, NotWhileOneSpinsUntilAClockRunsOut) {
   const relay::Array<Word> counts{updates, ranks};
-  plain.begin();
+  if (self == 1) plain.begin();
   for (const Timer timer{long_time}; self == 1 && !timer.has_run_out();)
     ASSERT_TRUE(still_working(plain, true));
   finish();
+  if (self != 1) plain.begin();
   close_epoch();
   EXPECT_FALSE(job.failure());
 }
