@@ -5,7 +5,10 @@
 **How it shows.** The pause limit drops a healthy process while Relay unpacks tens of millions of its lists for an erasure, or answers a gather with a list that long.
 With a limit of 1 s, one `erase` among 25 million packed lists has their owner dropped inside `finish()`. 08f545a7 passed the erasure.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`ListTable::unpack_runs` and the loop in `AnswerSheet::reply` never raise the `WorkFlag`. They should, every few thousand steps.
+**Cause.** `ListTable::unpack_runs` and the loop in `AnswerSheet::reply` never raised the `WorkFlag`.
 
-**Case.** `tests/known_bugs/memory/erasure_passes_the_pause_limit.sh`.
+**Fix.** [One rule](../2780-whose-code-is-running.md) spares all of Relay's own code, and no loop gives signs any more.
+
+**Test.** `fault.own_work`.
+
+**Cost.** See that entry.

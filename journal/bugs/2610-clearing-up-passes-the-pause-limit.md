@@ -5,7 +5,10 @@
 **How it shows.** On a slow disk, the pause limit drops rank 0 while it removes the files of an older commit.
 It took 32 ranks, a limit of 2 s, and 80 ms for each `unlink`. 08f545a7 had one file a rank, and passed.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-`Directory::remove_older` has rank 0 remove every rank's files without a sign of life. It should give one after each file.
+**Cause.** `Directory::remove_older` has rank 0 remove every rank's files. The thread that gave signs for a commit stopped five limits after the caller's last own sign, however the work got on.
 
-**Case.** `tests/known_bugs/state/clearing_up_passes_the_pause_limit.sh`.
+**Fix.** [One rule](../2780-whose-code-is-running.md) spares all of Relay's own code, and no loop gives signs any more.
+
+**Test.** `fault.own_work`.
+
+**Cost.** See that entry.

@@ -29,7 +29,11 @@ would have done, as by a target that polls or waits for a third process: see [bu
 resumable phases with two kills, and Python threads were all exact and in order, and no handler ran in a plain call. But a target that polled a plain conveyor took 3.4 GiB
 where it had taken 6 MiB. That is bug 169. Not tried: UCX, and a plain conveyor of `relay.h` beside containers.
 
-**Given up for the rest.** A deadlock of `finish()` is not found while any process waits in a loop of its own, or is a script with several threads or a signal handler. A right program that leaves that loop
+**A loop that awaits the epoch.** The manual forbids a `finish()` inside an open epoch, so the roll call now also fails the job as `misuse` if the process that awaits that epoch is in a loop of its own.
+The test is `cluster.Standstill.AFinishInsideAnEpochThatLoopsAwait`. The cost is that such a program, if its loop would have ended by a clock after more than about 7 s, no longer runs.
+
+**Given up for the rest.** To refuse every such `finish()` at once would end all forms. But `relay-kmer` itself keeps an epoch open across its commits under a pause limit, and so may any program that never waits for that epoch meanwhile.
+So the deadlock is still not found beside a loop that advances less than about ten times a second, or if the script that finishes has a signal handler or several threads. `known_bugs.38-finish_inside_a_slow_loop` shows it.
 a moment later, and calls `finish()`, has made the same calls. Nor can `finish()` end the epoch for the program, which has not said that it has pushed all. `known_bugs.38-finish_inside_a_slow_loop` shows it.
 
 **Left to try.** By reading, a conveyor of one job does not tend the containers of another, which another thread may be using. That would need a lock around each job's calls, `push` included.

@@ -113,6 +113,8 @@ std::optional<Cause> find_finish_in_an_epoch(std::span<const Wait> waits) {
   for (Rank rank = 0; rank < std::ssize(waits); ++rank) {
     const std::optional<Need> need = need_of(waits[rank], waits);
     if (!need || !need->stance || need->stance->is_containers || !need->stance->is_closed) continue;
+    // Another thread of a script may be about to end that epoch.
+    if (!waits[need->rank].is_blocked) continue;
     const std::vector<Stance>& theirs = waits[need->rank].stances;
     const auto is_that_epoch = [&](const Stance& stance) {
       return stance.conveyor == need->stance->conveyor && stance.is_unfinished;

@@ -179,7 +179,7 @@ add_drivers(waiting cuts AwaitedVerdict HandlerUnderACap LateHandshake
   FaultFromTheStart.test_a_limit_that_no_full_packet_meets
   FaultFromTheStart.test_a_limit_just_under_the_full_size)
 add_drivers(waiting healing Connection DeadPath SlowNetwork Start Third)
-add_drivers(waiting storms Split LongRoundTrip Descriptors)
+add_drivers(waiting storms Split Crowd LongRoundTrip Descriptors)
 add_drivers(waiting stalls KeptCall)
 add_drivers(light stalls Congestion.test_at_the_senders_host Congestion.test_at_the_receivers_host
   BadPort)

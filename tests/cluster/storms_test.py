@@ -48,6 +48,28 @@ class Split(Calls):
         self.assert_finishes()
 
 
+class Crowd(Hosts):
+    def test_what_many_hosts_send_to_a_silent_one_slows_down(self):
+        others, cut_s = 17, 22
+        self.boot(others + 1)
+        self.join(timeout_s=30)
+        self.on(0, 'nft add set ip faults calls "{ type inet_service . ipv4_addr; flags dynamic; }"')
+        self.drop(0, "tcp flags == syn", '"add @calls { tcp sport . ip saddr }"')
+        self.drop(0, '"tcp flags & psh == psh"', "counter")
+        self.drop(0, "ip saddr 10.83.0.0/24")
+        began = time.monotonic()
+        time.sleep(cut_s)
+        table, seconds = self.on(0, "nft list table ip faults"), time.monotonic() - began
+        self.heal(0)
+        calls = len(set(re.findall(r"(\d+) \. ([\d.]+)", table)))
+        messages = int(re.search(r"counter packets (\d+)", table)[1])
+        print(calls / others, messages / others, seconds)
+        self.assertLessEqual(calls, others * seconds / 3)
+        self.assertLessEqual(messages, others * seconds / 2)
+        self.connect()
+        self.assert_finishes()
+
+
 class LongRoundTrip(Calls):
     def setUp(self):
         if not os.access("/dev/net/tun", os.W_OK):

@@ -16,8 +16,8 @@ def work(mode):
         updates.finish()
     while conveyor.advance(True):
         if mode.endswith("slow"):
-            time.sleep(0.01)
+            time.sleep(1)
     updates.finish()
 
 
-jobs.main(work, ranks=2, modes=["inside", "inside and slow"])
+jobs.main(work, ranks=2, modes=["inside and slow"])

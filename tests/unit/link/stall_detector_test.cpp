@@ -79,5 +79,26 @@ TEST(StallDetector, TakesAConnectionWhoseDataGotThroughLateForSlow) {
   EXPECT_EQ(verdict_after_a_late_answer(/*was_data=*/true, 1min), stalled);
 }
 
+/// For a connection that has waited 2 s, beside one whose data took `wait` from the same moment.
+Stream::Health verdict_beside_a_delivery(Duration wait) {
+  StallDetector::Delivery beside;
+  StallDetector own;
+  StallDetector other;
+  const Time start{1h};
+  Stream::Health health = sound;
+  for (Duration time{}; time <= 2s; time += 250ms) {
+    other.look({.silence = 1h, .is_waiting = time < wait, .delivered_bytes = time < wait ? 0U : 9U},
+               start + time, &beside);
+    health = own.look({.silence = 1h, .is_waiting = true}, start + time, &beside);
+  }
+  return health;
+}
+
+TEST(StallDetector, WaitsWithTheConnectionsBesideItButDoesNotTakeAStallBack) {
+  EXPECT_EQ(verdict_beside_a_delivery(250ms), stalled);
+  EXPECT_EQ(verdict_beside_a_delivery(1250ms), waiting);
+  EXPECT_EQ(verdict_beside_a_delivery(2s), stalled);
+}
+
 }  // namespace
 }  // namespace relay

@@ -36,5 +36,24 @@ TEST(TcpStream, IsSeldomProbedFromARestUntilItIsExaminedAgain) {
   }
 }
 
+TEST(TcpStream, AHostProbesItsIdleLinksAtASteadyRateButNotThoseOfTheTree) {
+  const os::Socket listener = test::listen_on_loopback();
+  os::Poller poller;
+  const auto seconds_between_probes = [&](long other_links, bool may_stretch) {
+    os::Socket socket = test::connect_to(listener.own_address());
+    const int descriptor = socket.descriptor().number();
+    const Keepalive keepalive{.idle = 2s, .retry = 8s, .may_stretch = may_stretch};
+    socket.keep_alive(keepalive.idle, keepalive.retry);
+    const auto group = std::make_shared<StreamGroup>(StreamGroup{.processes_on_host = 16});
+    TcpStream stream{std::move(socket), poller, nullptr, keepalive, group};
+    group->count += other_links;
+    stream.examine(30s);
+    return option_of(descriptor, TCP_KEEPIDLE);
+  };
+  EXPECT_EQ(seconds_between_probes(7, /*may_stretch=*/true), 2);
+  EXPECT_GE(seconds_between_probes(99, /*may_stretch=*/true), 16 * 100 / 40);
+  EXPECT_EQ(seconds_between_probes(99, /*may_stretch=*/false), 2);
+}
+
 }  // namespace
 }  // namespace relay
