@@ -1,4 +1,4 @@
-# Bug 1302: new hosts could outvote a job that has no `Checkpoints` (a limit)
+# Bug 1302: new hosts could outvote a job that has no `Checkpoints` (open)
 
 **Found by** a review of [bug 836](836-new-hosts-outvote-the-job.md)'s fix.
 
@@ -28,4 +28,4 @@ So only one of the two losses can be outlived. To admit the replacements in step
 
 **Test.** `launcher.test_stateless_newcomers`. `known_bugs.1302-awaited_hosts_outvote_the_job` is expected to fail.
 
-**Now [a limit](../../docs/limits.md#what-relay-cant-know), and no bug.** It needs `--replacement-wait`, there is no commit to lose, and most hosts have died. Other weights only trade one loss for another. Its case was `tests/known_bugs/launcher/awaited_hosts_outvote_the_job.sh`, last at commit 08f545a7.
+**Open.** It needs `--replacement-wait`, there is no commit to lose, and most hosts have died. Other weights only trade one loss for another. Its case is `tests/known_bugs/launcher/awaited_hosts_outvote_the_job.sh`.

@@ -13,3 +13,6 @@ Any other host with notice sits out the regroup that follows such a ruling, and 
 **Tests.** `BesideANotice.MisfitsStillHandOver`, `BesideANotice.MisfitsGetOneChance` and `AgentAmongPeers.ThatHasNoticeLetsMisfitsGoFirst`.
 
 **Cost.** That other host leaves one regroup later. Reports have one more field.
+
+**A misfit that had failed three admissions** was still dropped without asking the cost. A hand-over is progress, so such hosts could otherwise take turns and keep the job from its work.
+It now hands over like any other, and the regroup after a hand-over does not admit it. The test follows `MisfitsStillHandOver`.

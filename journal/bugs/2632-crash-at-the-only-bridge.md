@@ -1,11 +1,12 @@
-# Bug 2632: a crash at the only bridge parts the other hosts
+# Bug 2632: a crash at the only bridge parted the other hosts
 
 **Found by** a model that tested the mends under network faults.
 
-**How it shows.** If all processes of the only bridge between other hosts die, its healthy launcher leaves too. That parts the others, and can lose the commits in memory. So does its `leave()` part them, in a job without a `Checkpoints`.
-Among five hosts, one SIGKILL ended the job with "the committed state is gone".
+**How it showed.** If all processes of the only bridge between other hosts died, its healthy launcher left too. Among five hosts, one SIGKILL ended the job with "the committed state is gone".
+So did its `leave()` part the others, in a job without a `Checkpoints`.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-A host with no process left drops out of the roster, and so is no third. Its agent should stay for a generation, in which those that it would strand hand over.
+**Cause.** A host with no process left dropped out of the roster, and so was no third.
 
-**Case.** `tests/known_bugs/hosts/crash_at_the_only_bridge.sh`, `tests/known_bugs/hosts/only_bridge_leaves.sh`.
+**Fix and cost.** [Entry 2742](../2742-a-bridge-outlasts-its-processes.md).
+
+**Tests.** `test_the_only_third_outlasts_its_processes_through_two_regroups` and the next in `launcher.test_dead_paths`, `sim.the-bridges-lose-their-processes` and `model.bridges`.

@@ -1,11 +1,11 @@
-# Bug 2633: the only bridge is removed just after the paths have died
+# Bug 2633: the only bridge was removed just after the paths had died
 
 **Found by** a model that tested the mends under network faults.
 
-**How it shows.** The only bridge between other hosts can still be evicted or drained if their paths have begun to drop only large packets and nobody has noticed yet. Above 32 hosts, so it can just after they have died. That costs healthy hosts, and can lose the commits in memory.
-`relay evict` exited with 0, and after the timeout healthy hosts were named. With a larger state the commit was gone.
+**How it showed.** `relay evict` of the only bridge exited with 0, just after the others' paths had begun to drop large packets. After the timeout healthy hosts were named, and with a larger state the commit was gone.
 
-**Not mended.** The cause comes from reading, and no fix has been tried.
-A path that passes small packets is taken for sound. The hosts that stay should first answer each other directly, with a full packet, in a job of any size.
+**Cause.** A path that passed small packets was taken for sound. Above 32 hosts, nobody asked at all.
 
-**Case.** `tests/known_bugs/hosts/bridge_of_a_fresh_cut_is_evicted.sh`.
+**Fix and cost.** [Entry 2743](../2743-paths-are-tested-before-a-host-goes.md).
+
+**Tests.** The two with large packets in `launcher.test_dead_paths`, and `sim.the-bridges-are-evicted`.

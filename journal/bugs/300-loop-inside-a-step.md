@@ -71,4 +71,4 @@ For each of the others there is a right run with the same calls, commands and fi
 | Every host loops over `relay run` with one name, and one host's script skips the first input. Its launcher for the second is the first that the name sees from there. | That host is late, and its launcher is for the first input. |
 | A loop gives `--rejoin` with one name, and a host times out on the first input. | A supervisor starts that launcher again for the same input. |
 
-**Now [a limit](../../docs/limits.md#what-relay-cant-know), and no bug.** A loop with one name and one command is refused at its second job even without a fault, unless it gives `--rejoin` or one process calls `join()` several times. So no other script that has ever worked meets this. Its case was `tests/known_bugs/launcher/rank_misses_the_first_sample.sh`, last at commit 08f545a7.
+**Open.** A loop with one name and one command is refused at its second job even without a fault, unless it gives `--rejoin` or one process calls `join()` several times. So no other script that has ever worked meets this. Its case is `tests/known_bugs/launcher/rank_misses_the_first_sample.sh`.

@@ -32,4 +32,4 @@ But it may have voted for a succession before it died that the survivor has not 
 
 Of the second: its four scripts pass, and the case that is left still shows. Beyond that it was only read, and not run under a real Slurm. Nothing was found.
 
-**Now [a limit](../../docs/limits.md#what-relay-cant-know), and no bug.** What is left needs `--replacement-wait`, or Slurm's killing of an agent, and then a second host's loss. The survivor can't tell that from a cut, so a refusal is the safe answer. Its case was `tests/known_bugs/launcher/replaced_node_drops_its_vote.sh`, last at commit 08f545a7.
+**Open.** What is left needs `--replacement-wait`, or Slurm's killing of an agent, and then a second host's loss. The survivor can't tell that from a cut, so a refusal is the safe answer. Its case is `tests/known_bugs/launcher/replaced_node_drops_its_vote.sh`.

@@ -97,6 +97,7 @@ class Agent {
   bool is_needed() const {
     return roster() != nullptr && core_->is_needed(/*can_be_replaced=*/!is_side_process_);
   }
+  bool is_a_bridge_without_members() const { return core_ && core_->is_a_bridge_without_members(); }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
   bool is_regroup_overdue(Time now) const {
     return core_ && core_->is_regroup_overdue(now - recovery_time_);
@@ -105,6 +106,7 @@ class Agent {
   bool has_notice() const { return core_ && core_->drain().has_notice(); }
   /// Only while it has notice.
   const Drain& drain() const { return core_->drain(); }
+  bool was_removed() const { return core_ && core_->was_removed(); }
   bool have_all_gone() const { return core_->have_all_gone(); }
   bool is_hung(int serial, Time now) const;
   /// It is hung, and not just because it was named lost: nobody would have it named.

@@ -70,6 +70,7 @@ void Attempt::follow_detour(Time now) {
   using enum DetourCall::State;
   const DetourCall::State state = detour_state_ = detour_->step();
   is_third_full_ = detour_->is_third_full();
+  reaches_its_third_ = state != connecting && state != failed;
   if (state == bridged) {
     ticket_.reset();
     return greet(std::move(*std::exchange(detour_, nullptr)).take());
@@ -98,6 +99,7 @@ void Attempt::follow_channel(Time now) {
     was_cut_off_waiting_ = stage_ != Stage::testing && !channel_->was_put_off();
     stage_ = channel_->was_put_off() ? Stage::put_off : Stage::cut_off;
   } else if (stage_ == Stage::testing) {
+    reaches_its_third_ = channel_->socket().is_acknowledged();
     if (test_delay(now) >= time_for_a_test) stage_ = Stage::cut_off;
   } else if (stage_ != Stage::introduced) {
     follow_handshake(now);

@@ -47,6 +47,8 @@ class Attempt {
   bool was_cut_off_waiting() const { return was_cut_off_waiting_; }
   /// Says once that its third has no descriptors left.
   bool take_crowding() { return std::exchange(is_third_full_, false); }
+  /// Its third's kernel has taken the call, and the full packet if one was sent.
+  bool reaches_its_third() const { return reaches_its_third_; }
   const AgentAddress* third() const { return third_; }
   /// When it began, began its test, or was introduced.
   Time since() const { return since_; }
@@ -95,6 +97,7 @@ class Attempt {
   bool is_stuck_ = false;
   bool keeps_alive_ = false;
   bool is_third_full_ = false;
+  bool reaches_its_third_ = false;
   bool was_cut_off_waiting_ = false;
 };
 

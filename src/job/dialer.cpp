@@ -140,7 +140,7 @@ void Dialer::judge_detour(const AgentAddress& third, Stage stage, Time now) {
 void Dialer::note_failure(const Attempt& attempt, Time now) {
   if (attempt.third() != nullptr) {
     detour_failed_at_ = now;
-    return path().note_failure(*attempt.third(), now);
+    return path().note_failure(*attempt.third(), now, attempt.reaches_its_third());
   }
   direct_failures_ = std::min(direct_failures_ + 1, failures_of_a_bad_path);
 }

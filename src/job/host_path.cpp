@@ -150,9 +150,19 @@ const AgentAddress& HostPath::least_lately_tried() const {
   return *std::ranges::min_element(thirds_.agents(), {}, place);
 }
 
-void HostPath::note_failure(const AgentAddress& third, Time now) {
+void HostPath::note_failure(const AgentAddress& third, Time now, bool was_reached) {
   trials_[third.id].failed_at = now;
+  trials_[third.id].was_reached = was_reached;
   owed_.erase(third.id);
+}
+
+DeadLink HostPath::dead_link_to(Rank peer, Time now) const {
+  DeadLink link{peer};
+  for (const auto& [third, trial] : trials_) {
+    if (trial.failed_at >= now - 2 * timeout_)
+      ++(trial.was_reached ? link.near_thirds : link.far_thirds);
+  }
+  return link;
 }
 
 bool HostPath::is_exhausted(Time since, Time now) const {

@@ -14,6 +14,7 @@
 
 #include "job/call_budget.hpp"
 #include "job/thirds.hpp"
+#include "membership/messages.hpp"
 
 namespace relay {
 
@@ -66,7 +67,9 @@ class HostPath {
   std::array<Lead, 3> leads(Time began, Time now) const;
   /// The next third to try, or null if no step is due.
   const AgentAddress* search(const Seeker& seeker, Time now);
-  void note_failure(const AgentAddress& third, Time now);
+  void note_failure(const AgentAddress& third, Time now, bool was_reached = false);
+  /// With what the thirds' failures show of which end is at fault.
+  DeadLink dead_link_to(Rank peer, Time now) const;
   /// It is paused or has no room, and so must be tried again before anybody is reported.
   void owe(const AgentAddress& third) { owed_.insert(third.id); }
   void note_crowding(Time now) { shared_.crowded_at = now; }
@@ -83,6 +86,7 @@ class HostPath {
     /// When it was last chosen, by the count of such choices.
     std::uint64_t turn = 0;
     std::optional<Time> failed_at;
+    bool was_reached = false;
   };
 
   Duration gap(bool is_answering) const;

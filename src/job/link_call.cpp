@@ -138,7 +138,8 @@ void LinkCall::report(Time now) {
       timeout() + (generation_.ledger.is_halted() ? 0s : time_for_a_last_attempt);
   if (counted_ >= limit && !is_reported_ && dialer_.has_last_try_failed(now)) {
     is_reported_ = true;
-    for_agent_.emplace_back(DeadLink{peer_});
+    for_agent_.emplace_back(
+        switchboard_.path_to(generation_.roster.members.agent_of(peer_)).dead_link_to(peer_, now));
   }
   if (refused_ >= timeout() && !is_refusal_reported_ && dialer_.is_refused_everywhere(now) &&
       generation_.roster.members.agent_of(peer_) != generation_.own_entry().agent) {

@@ -58,7 +58,7 @@ void LinkKeeper::step(Time now) {
   if (is_crowded(now) || context_.switchboard.thirds.is_any_paused())
     may_give_up_at_ = now + context_.switchboard.timeouts.timeout;
   if (box_->take_giving_up() && now >= may_give_up_at_ && !std::exchange(is_given_up_, true))
-    context_.for_agent.emplace_back(DeadLink{peer_});
+    context_.for_agent.emplace_back(context_.switchboard.path_to(host()).dead_link_to(peer_, now));
   if (!call_) plea_.reset();
   if (!call_ && !change_ && !box_->is_asked() && route_.third == nullptr && !is_left_behind(now) &&
       now >= calls_back_until_) {

@@ -95,7 +95,8 @@ Succession Admissions::outsiders() const {
       return std::ranges::binary_search(connected, other);
     };
     const PeerStatus& status = context_.mesh.status_of(id);
-    if (status.is_late || status.is_absent() || !std::ranges::all_of(others, is_connected))
+    if (request.applicants.empty() || status.is_late || status.is_absent() ||
+        !std::ranges::all_of(others, is_connected))
       continue;
     others.push_back(id);
     admitted.agents.push_back(context_.mesh.address_of(id));

@@ -106,7 +106,12 @@ void AgentCore::report_dead_link(Rank rank, const DeadLink& link) {
     membership_->own_report().refusing.insert(link.peer);
   } else {
     membership_->complaints().note_dead_link(link.peer);
-    evictor_.note_dead_link(roster()->members[link.peer].agent);
+    const AgentId peer = roster()->members[link.peer].agent;
+    evictor_.note_dead_link(peer);
+    const auto are_most = [](int some, int rest) { return some > 1 && (some - 1) / 2 >= rest; };
+    AgentSet& cut_off = membership_->own_report().cut_off;
+    if (are_most(link.near_thirds, link.far_thirds)) cut_off.insert(*electorate().number_of(peer));
+    if (are_most(link.far_thirds, link.near_thirds)) cut_off.insert(membership_->self());
   }
   processes_.raise_alarm(
       {Reason::broken_link, concat("rank ", rank, " could not connect to ",
@@ -150,7 +155,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     if (Report& report = membership_->own_report(); report.cause) {
       report.spare_nodes = processes_.spare_nodes();
       report.holds_nothing = processes_.hold_nothing();
-      if (membership_->known().is_end_of_a_dead_link()) report.partners = processes_.partners();
+      if (membership_->known().is_end_of_a_dead_link()) processes_.report_partners();
       report.misfit = std::max(report.misfit, processes_.misfit());
       processes_.report_untried();
       report.applicants = processes_.applicants();
@@ -165,6 +170,7 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
                          .late_abort = wishes.news.late_abort}};
     }
     if (wishes.is_ready) wishes.outsiders = admissions_.outsiders();
+    if (wishes.is_ready) wishes.bridges = bridging_.bridges_left();
     membership_->step(wishes, now);
     evictor_.hear_ruling(now);
     // The ruling may have taken the last heir, and the processes are about to act on it.
@@ -174,13 +180,15 @@ std::vector<AgentCore::Notice> AgentCore::step(Time now) {
     succeed(*membership_->succession(), now);
   }
   for (const AgentId peer : admissions_.drop_absent_outsiders()) forget_early_words_of(peer);
+  if (was_removed()) processes_.refuse_applicants("this host was removed from the job");
   admissions_.apply(now);
+  bridging_.step(now);
   return processes_.take_notices();
 }
 
 Time AgentCore::deadline() const {
-  const Time of_mesh = mesh_.deadline();
-  if (leaving_.has_begun()) return std::min(of_mesh, leaving_.deadline());
+  if (leaving_.has_begun()) return std::min(mesh_.deadline(), leaving_.deadline());
+  const Time of_mesh = std::min(mesh_.deadline(), bridging_.deadline());
   if (!membership_) return std::min(of_mesh, admissions_.deadline());
   return std::min({of_mesh, membership_->deadline(), pauses_->deadline(), evictor_.deadline(),
                    drain_.deadline(), admissions_.deadline()});
@@ -355,6 +363,7 @@ void AgentCore::close_generation(const LocalProcesses::RanksByIncarnation& stayi
   slow_hosts_.close_generation();
   drain_.close_generation();
   dead_paths_.close_generation();
+  bridging_.close_generation();
   queues_.close_generation();
   pauses_.reset();
   membership_.reset();
@@ -387,8 +396,9 @@ bool AgentCore::is_needed(bool can_be_replaced) const {
     return process.rank && !process.is_present &&
            (!process.has_left || (process.has_left_excluded && electorate().size() > 2));
   };
-  return membership_ && !leaving_.has_begun() && std::ranges::any_of(processes_, was_lost) &&
-         membership_->needs_own_vote(can_be_replaced) && has_members_left();
+  const bool is_vote_needed = membership_ && std::ranges::any_of(processes_, was_lost) &&
+                              membership_->needs_own_vote(can_be_replaced);
+  return !leaving_.has_begun() && (is_vote_needed || bridging_.is_needed()) && has_members_left();
 }
 
 bool AgentCore::is_vacated() const {

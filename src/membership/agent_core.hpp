@@ -13,6 +13,7 @@
 #include "membership/queue_queries.hpp"
 #include "membership/slow_host_watch.hpp"
 #include "membership/third_release.hpp"
+#include "membership/vacant_bridge.hpp"
 
 namespace relay {
 
@@ -78,13 +79,17 @@ class AgentCore {
   /// Has it take notice once its host sets the job's pace.
   void drain_if_slow() { slow_hosts_.drain_if_slow(); }
   const Drain& drain() const { return drain_; }
+  /// By an eviction or an early drop. It then takes no applicant.
+  bool was_removed() const { return evictor_.was_removed(); }
 
   /// Call after any of the above, after anything on the network, and at the deadline.
   std::vector<Notice> step(Time now);
   Time deadline() const;
 
-  /// An agent whose processes have been lost still has a vote, which the survivors may need.
+  /// An agent whose processes have been lost still has a vote, which the survivors may need. Any
+  /// that has none left may be needed as a third.
   bool is_needed(bool can_be_replaced = true) const;
+  bool is_a_bridge_without_members() const { return !membership_ && bridging_.is_needed(); }
   /// Whether all its members have left in good order, and nobody here waits to be admitted. It
   /// should then say farewell, so that whatever becomes of it later costs the others no vote.
   bool is_vacated() const;
@@ -129,6 +134,7 @@ class AgentCore {
   Leaving leaving_{context_};
   ThirdRelease third_release_{context_};
   DeadPathWatch dead_paths_{context_};
+  VacantBridge bridging_{context_, dead_paths_};
   Admissions admissions_{context_};
   Drain drain_{context_, admissions_};
   Evictor evictor_{context_};

@@ -14,17 +14,19 @@ struct Copies {
   bool could_run_out(const AgentSet& holders, const Electorate& electorate) const {
     const AgentSet lost = stricken | holders;
     return std::ranges::any_of(holders.ranks(), [&](int holder) {
-      const auto known = partners.find(holder);
-      const AgentSet near = known == partners.end() ? lost : lost - (lost - known->second);
-      return electorate.votes_of(near) > spare_nodes;
+      const auto known = told.find(holder);
+      if (known == told.end()) return electorate.votes_of(lost) > spare_nodes;
+      const Report& report = *known->second;
+      return electorate.votes_of(lost - (lost - report.partners)) >
+             report.spare_partners.value_or(spare_nodes);
     });
   }
 
   int spare_nodes = RecoveryFlags::any_number;
   /// The holders that have lost a process, or are to be named.
   AgentSet stricken;
-  /// Of the agents that have told theirs.
-  std::map<int, AgentSet> partners;
+  /// Of the agents that have told their partners.
+  std::map<int, const Report*> told;
 };
 
 /// The less, the better the job can spare them. The last heirs of hosts with notice cost most, and
@@ -108,22 +110,16 @@ AgentSet worst_agents(const DeadLinks& links, const AgentSet& holding_nothing) {
   }
 }
 
-/// The ends that reach every host that stays only through thirds, which so are all about to leave.
-/// The next generation would lose them anyway.
+/// The ends that reach every host that stays only through thirds, which so have all been named,
+/// and those that most thirds can't reach. The next generation would lose them anyway.
 AgentSet stranded_ends(const DeadLinks& links, const ReportTable& reports,
-                       const Electorate& electorate, const AgentSet& named) {
-  AgentSet staying;
-  for (const int agent : (electorate.everyone() - named).ranks()) {
-    const Report& report = reports[agent];
-    if (!report.exited.includes(electorate.ranks_of(agent)) || !report.applicants.empty() ||
-        report.expects_applicant)
-      staying.insert(agent);
-  }
+                       const AgentSet& staying) {
   AgentSet stranded;
   for (const auto& [end, other_ends] : links) {
     AgentSet rest = staying - other_ends;
     rest.erase(end);
     if (!rest.empty() && reports[end].detoured.includes(rest)) stranded.insert(end);
+    stranded.merge(reports[end].cut_off);
   }
   return stranded;
 }
@@ -146,14 +142,14 @@ void add_links(DeadLinks& links, int agent, const AgentSet& ends) {
 AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
                       const Electorate& electorate, const AgentSet& named) {
   if (links.empty()) return {};
-  const AgentSet stranded = stranded_ends(links, reports, electorate, named);
+  const AgentSet stranded = stranded_ends(links, reports, electorate.everyone() - named);
   Cost cost{.electorate = electorate,
             .vacant = stranded,
             .copies = {.spare_nodes = 0, .stricken = named | stranded}};
   for (const int agent : (electorate.everyone() - named).ranks()) {
     // Each is a floor.
     cost.copies.spare_nodes = std::max(cost.copies.spare_nodes, reports[agent].spare_nodes);
-    if (!reports[agent].partners.empty()) cost.copies.partners[agent] = reports[agent].partners;
+    if (!reports[agent].partners.empty()) cost.copies.told[agent] = &reports[agent];
     if (!reports[agent].holds_nothing && !reports[agent].left.includes(reports[agent].exited))
       cost.copies.stricken.insert(agent);
     if (reports[agent].unreachable.empty()) cost.uncomplaining.insert(agent);

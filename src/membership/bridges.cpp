@@ -32,10 +32,14 @@ DeadLinks paths_left_open(const DeadLinks& dead, const AgentSet& ends, const Age
 
 }  // namespace
 
+DeadLinks known_dead_paths(const Findings& known) {
+  return with_the_reported(known.carried, known);
+}
+
 std::optional<std::string> objection_to_parting(const AgentSet& leavers, const AgentSet& staying,
                                                 const Findings& known, const AgentSet& doubtful) {
-  const DeadLinks open = paths_left_open(with_the_reported(known.carried, known), staying, leavers,
-                                         staying - doubtful);
+  const DeadLinks open =
+      paths_left_open(known_dead_paths(known), staying, leavers, staying - doubtful);
   if (open.empty()) return std::nullopt;
   const auto name = [&](int agent) {
     const RankSet ranks = known.roster.shown_ranks(known.electorate.ranks_of(agent));
@@ -46,6 +50,13 @@ std::optional<std::string> objection_to_parting(const AgentSet& leavers, const A
                 " reach each other only through ",
                 leavers.count() == 1 ? "this host" : "these hosts",
                 ". Mend their path, or drain one of them first");
+}
+
+bool have_a_path_without_a_third(const AgentSet& staying, const Findings& known) {
+  // It stands for a host that reaches all.
+  AgentSet outsider;
+  outsider.insert(known.electorate.size());
+  return !paths_left_open(with_the_reported({}, known), staying, outsider, staying).empty();
 }
 
 AgentSet hosts_to_take_along(const AgentSet& leavers, const AgentSet& staying,

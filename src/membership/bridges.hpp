@@ -9,6 +9,9 @@
 
 namespace relay {
 
+/// Those that any end has reported, and those that this agent carries.
+DeadLinks known_dead_paths(const Findings& known);
+
 /// Set if two that are `staying` have a dead path which one of the `leavers` could bridge, and no
 /// other that stays. Those that are `doubtful` may need a bridge, but are none.
 std::optional<std::string> objection_to_parting(const AgentSet& leavers, const AgentSet& staying,
@@ -19,5 +22,8 @@ std::optional<std::string> objection_to_parting(const AgentSet& leavers, const A
 /// have reported, since this goes only by the ends' own word.
 AgentSet hosts_to_take_along(const AgentSet& leavers, const AgentSet& staying,
                              const Findings& known);
+
+/// Whether two that are `staying` have a dead path that no other of them could bridge.
+bool have_a_path_without_a_third(const AgentSet& staying, const Findings& known);
 
 }  // namespace relay

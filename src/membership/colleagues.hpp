@@ -20,6 +20,8 @@ class Colleagues {
   }
   /// The most that a slow network adds to a round trip with any of those.
   Duration latency_of(const AgentSet& agents) const;
+  bool is_direct(int agent) const { return mesh_.is_direct(electorate_.id_of(agent)); }
+  bool is_detoured(int agent) const { return mesh_.is_detoured(electorate_.id_of(agent)); }
   /// As Mesh::is_paused().
   bool is_paused(int agent, Time since, Time now) {
     return mesh_.is_paused(electorate_.id_of(agent), since, now);

@@ -8,7 +8,7 @@ namespace {
 
 /// The ends of a path that is still dead use their route more often.
 constexpr Duration life_of_an_idle_route = 3s;
-/// Links end with their generation, and those of the next have found their thirds by then.
+/// The links of a generation have found their thirds by then, or once it has got anything done.
 constexpr Duration time_to_connect = 10s;
 constexpr Duration time_to_call_again = 1s;
 constexpr Duration time_between_readings = 100ms;
@@ -24,21 +24,29 @@ void DeadPathWatch::repeat_to(AgentId peer, Time now) {
     context_.lineage.send(peer, CarriedLinks{found->second}, now);
 }
 
+bool DeadPathWatch::has_carried_any(Time since) const {
+  return !context_.mesh.paths_served(since).empty() || (gauge_ && !gauge_(since).empty());
+}
+
 void DeadPathWatch::step(Time now) {
   Membership& membership = *context_.membership;
   Report& report = membership.own_report();
-  if (report.cause && now > std::exchange(failed_until_, now) + time_to_connect) failed_from_ = now;
+  opened_at_ = std::min(opened_at_, now);
+  if (!std::exchange(has_failed_, report.cause.has_value()) &&
+      (context_.roster().generation == 0 || now >= opened_at_ + time_to_connect ||
+       exceeds(report.done, {}) || context_.processes.have_progressed()))
+    linked_at_ = now;
   if (now >= next_reading_) read_gauge(now);
   const bool may_any_go =
-      report.cause || std::ranges::any_of(membership.known().reports.all(), &Report::has_notice);
+      report.cause || !membership.lost().empty() ||
+      std::ranges::any_of(membership.known().reports.all(), &Report::has_notice);
   report.detoured = may_any_go ? own_dead_paths() : AgentSet{};
 }
 
 void DeadPathWatch::read_gauge(Time now) {
   next_reading_ = now + time_between_readings;
   const Electorate& electorate = context_.electorate();
-  const Time in_use_at = now < failed_until_ + time_to_connect ? failed_from_ : now;
-  detour::Paths paths = gauge_ ? gauge_(in_use_at - time_to_call_again) : detour::Paths{};
+  detour::Paths paths = gauge_ ? gauge_(linked_at_ - time_to_call_again) : detour::Paths{};
   tell_ends(paths, now);
 
   paths.merge(context_.mesh.paths_served(now - life_of_an_idle_route));
@@ -50,10 +58,12 @@ void DeadPathWatch::read_gauge(Time now) {
   }
   context_.membership->set_carried_paths(std::move(carried));
 
-  // Another third has taken over by then, if the path is still dead.
+  // If the path is still dead, another third has taken over by then, or once there are new links.
   for (auto& [third, word] : heard_) {
-    if (!electorate.number_of(third) || context_.mesh.status_of(third).is_absent())
+    const bool is_listed = electorate.list()->number_of(third).has_value();
+    if (!is_listed || context_.mesh.status_of(third).is_absent())
       word.expires_at = std::min(word.expires_at, now + context_.mesh.timeout());
+    if (!is_listed && linked_at_ >= opened_at_) word.expires_at = now;
   }
   std::erase_if(heard_, [&](const auto& entry) { return now >= entry.second.expires_at; });
 }

@@ -19,9 +19,15 @@ class DeadPathWatch {
   void hear(AgentId third, const CarriedLinks& links);
   /// Sends that agent what it may have missed.
   void repeat_to(AgentId peer, Time now);
+  /// Whether this host has carried an agent's messages or a process's link since that time.
+  bool has_carried_any(Time since) const;
   /// While the agent has members.
   void step(Time now);
-  void close_generation() { next_reading_ = {}; }
+  void close_generation() {
+    next_reading_ = {};
+    opened_at_ = never;
+    has_failed_ = false;
+  }
 
  private:
   struct Word {
@@ -36,9 +42,10 @@ class DeadPathWatch {
   AgentContext context_;
   Gauge gauge_;
   Time next_reading_{};
-  /// When a generation began to fail, and when one was last seen to have failed.
-  Time failed_from_{};
-  Time failed_until_{};
+  Time opened_at_ = never;
+  bool has_failed_ = false;
+  /// Links end with their generation. This is the last time at which any were known to stand.
+  Time linked_at_{};
   /// What each end has last been told.
   std::map<AgentId, std::vector<AgentId>> told_;
   /// By third.

@@ -39,15 +39,8 @@ std::vector<RankSet> list_suspects(const Findings& known) {
 /// chance to hand over.
 AgentSet choose_to_send_away(const RankSet& ranks, const Findings& known, const AgentSet& named) {
   AgentSet hosts;
-  for (const Rank rank : ranks.ranks()) {
-    const Member& member = known.roster.members[rank];
-    const int agent = known.electorate.number_of(member.agent).value();
-    // A hand-over is progress, so a host that comes back each time could keep the job from its
-    // work.
-    const int failures = known.roster.probation.failures_of(member.launch_rank);
-    if (failures >= Probation::most_failed_admissions) return {};
-    hosts.insert(agent);
-  }
+  for (const Rank rank : ranks.ranks())
+    hosts.insert(known.electorate.number_of(known.roster.members[rank].agent).value());
   const auto has_had_its_chance = [&](int agent) { return known.reports[agent].was_sent_away; };
   if (std::ranges::all_of(hosts.ranks(), has_had_its_chance)) return {};
   const bool are_needed =

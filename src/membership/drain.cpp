@@ -20,6 +20,10 @@ constexpr Duration longest_trial = 10s;
 constexpr Duration trial_of_a_slow_heir = 4s;
 /// For another leaver to go first. That one may have given up, and still have notice.
 constexpr Duration longest_wait_as_a_bridge = 20s;
+/// A host that must go waits no longer for paused ones to test their paths.
+constexpr Duration longest_path_test = 8s;
+/// For an order to reach a host by a detour.
+constexpr Duration time_to_reach_companions = 5s;
 constexpr Duration time_between_queries = 1s;
 constexpr Duration time_between_looks_for_a_commit = 10ms;
 constexpr const char* lack_of_an_heir = "no other host stays in the job that could take over";
@@ -166,6 +170,18 @@ bool Drain::has_heir(const std::set<AgentId>& companions, Time now,
          });
 }
 
+bool Drain::awaits_companions(Time now) {
+  const Findings& known = context_.membership->known();
+  const auto lacks_notice = [&](AgentId companion) {
+    const std::optional<int> agent = context_.electorate().number_of(companion);
+    return agent && !known.report_of(*agent).has_notice && known.possible_heirs().contains(*agent);
+  };
+  if (std::ranges::none_of(companions_, lacks_notice)) return false;
+  if (!next_look_.has_come(companions_due_, now)) return true;
+  std::erase_if(companions_, lacks_notice);
+  return false;
+}
+
 bool Drain::bridges_for_a_leaver(Time now) {
   const Electorate& electorate = context_.electorate();
   const Findings& known = context_.membership->known();
@@ -250,16 +266,29 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
   Report& report = context_.membership->own_report();
   report.may_stay = !must_go_ && !is_over();
   // Each generation must hear afresh who else has notice.
-  if (!std::exchange(report.has_notice, true)) notice_due_ = now + time_to_gather_notices;
+  if (!std::exchange(report.has_notice, true)) {
+    notice_due_ = now + time_to_gather_notices;
+    companions_due_ = now + time_to_reach_companions;
+  }
   if (now >= notice_due_) notice_due_ = never;
   time_the_trial(now);
   if (is_over()) return;
   // Misfits go first. They can't stay for a trial of the heirs, and would cut this host's short.
   const std::optional<Ruling>& ruling = context_.membership->ruling();
   if (ruling && !ruling->sent_away.empty() && !is_misfit_) return tell_processes(false);
+  const bool lacks_companions = awaits_companions(now);
   const std::optional<std::string> as_a_bridge = objection_as_a_bridge(companions_);
   if (as_a_bridge && !must_go_ && !is_taken_along_) return give_up(*as_a_bridge);
-  const bool may_go = has_heir(companions_, now) && !bridges_for_a_leaver(now) &&
+  // A process that has handed over in the next generation would take a lowered flag to mean that
+  // it is to stay. So nothing is waited for twice.
+  const bool was_told = std::ranges::any_of(context_.processes, [](auto& entry) {
+    return entry.second.is_member() && entry.second.flags().has_notice;
+  });
+  // After a failure, it is the regroup that waits for the test.
+  const bool awaits_test = !report.cause && context_.membership->is_path_test_open() &&
+                           !(must_go_ && next_look_.has_come(notice_at_ + longest_path_test, now));
+  const bool is_prepared = was_told || is_taken_along_ || (!awaits_test && !lacks_companions);
+  const bool may_go = is_prepared && has_heir(companions_, now) && !bridges_for_a_leaver(now) &&
                       !(as_a_bridge && sits_out_the_hand_over(now));
   // Only a regroup can take along those that it would strand.
   if (!as_a_bridge && !is_taken_along_ && awaits_commit(now))
@@ -272,14 +301,8 @@ void Drain::pursue_own_notice(bool is_gathered, Time now) {
     return give_up(lack_of_an_heir);
   }
 
-  // A failure cuts the gathering short for good. A process that has handed over in the next
-  // generation would take a lowered flag to mean that it is to stay.
-  const auto was_told = [](auto& entry) {
-    return entry.second.is_member() && entry.second.flags().has_notice;
-  };
-  const bool is_due = report.cause || is_taken_along_ ||
-                      now >= notice_at_ + time_to_gather_notices ||
-                      std::ranges::any_of(context_.processes, was_told);
+  const bool is_due =
+      report.cause || is_taken_along_ || was_told || now >= notice_at_ + time_to_gather_notices;
   const bool is_leaving = is_due && may_go;
   tell_processes(is_leaving);
   if (is_leaving && !report.cause && notice_due_ == never) ask_for_a_hand_over();

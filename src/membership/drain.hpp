@@ -61,6 +61,8 @@ class Drain {
                 bool counts_those_that_may_stay = false) const;
   /// All `companions` come to the same, whichever of them is the bridge.
   std::optional<std::string> objection_as_a_bridge(const std::set<AgentId>& companions) const;
+  /// The order may reach them later. Any that has no notice in time is a host that stays.
+  bool awaits_companions(Time now);
   /// Whether the heirs' quorum hangs on a farewell that only this host may be able to pass on.
   bool bridges_for_a_leaver(Time now);
   /// For a bridge, until those that it would strand have notice too. Its own may have come too
@@ -83,6 +85,7 @@ class Drain {
   Time notice_at_ = never;
   /// When the notice is to fail this generation, until that time has come.
   Time notice_due_ = never;
+  Time companions_due_ = never;
   /// By when the heirs should have restored, after a hand-over that was not done.
   Time trial_due_ = never;
   Time trial_began_;

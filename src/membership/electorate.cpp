@@ -40,7 +40,11 @@ Electorate::Electorate(const Roster& roster) {
   std::vector<AgentAddress> addresses;
   for (const Entry& agent : agents_) addresses.push_back({agent.id});
   for (const AgentAddress& address : roster.agents) {
-    if (numbers.contains(address.id)) addresses[numbers.at(address.id)] = address;
+    if (numbers.contains(address.id)) {
+      addresses[numbers.at(address.id)] = address;
+    } else if (std::ranges::count(roster.bridges, address.id) > 0) {
+      addresses.push_back(address);
+    }
   }
   list_ = std::make_shared<const AgentList>(std::move(addresses));
 }

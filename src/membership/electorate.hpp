@@ -19,8 +19,12 @@ class Electorate {
   int size() const { return static_cast<int>(agents_.size()); }
   const AgentSet& everyone() const { return everyone_; }
   AgentId id_of(int agent) const { return agents_[agent].id; }
-  std::optional<int> number_of(AgentId id) const { return list_->number_of(id); }
-  /// Any that the roster has no address for will time out.
+  std::optional<int> number_of(AgentId id) const {
+    const std::optional<int> place = list_->number_of(id);
+    return place < size() ? place : std::nullopt;
+  }
+  /// These agents by their numbers, and then the roster's bridges. Any that the roster has no
+  /// address for will time out.
   const std::shared_ptr<const AgentList>& list() const { return list_; }
   const RankSet& ranks_of(int agent) const { return agents_[agent].ranks; }
   RankSet ranks_of(const AgentSet& agents) const;

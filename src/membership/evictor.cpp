@@ -196,6 +196,7 @@ Time Evictor::deadline() const {
 }
 
 void Evictor::note_removal(const AgentSet& agents, Time now) {
+  was_removed_ |= agents.contains(context_.membership->self());
   for (const int agent : agents.ranks())
     removed_.try_emplace(context_.electorate().id_of(agent), now);
 }

@@ -24,6 +24,8 @@ class Evictor {
   void open_generation(Time now);
   /// Peers that the job went on without, before their timeout, and since when.
   const std::map<AgentId, Time>& dropped_early() const { return dropped_early_; }
+  /// The job has gone on without this agent, on request.
+  bool was_removed() const { return was_removed_; }
   /// A process here has a silent link with one of that agent's.
   void note_silent_link(AgentId peer, Time now);
   /// One has a link that no connection carries.
@@ -64,6 +66,7 @@ class Evictor {
   AgentSet ends_of_dead_links_;
   std::vector<Eviction> evictions_;
   bool has_heard_ruling_ = false;
+  bool was_removed_ = false;
   std::map<AgentId, Time> dropped_early_;
   /// The same, of this generation.
   std::map<AgentId, Time> removed_;

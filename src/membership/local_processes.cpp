@@ -27,7 +27,7 @@ void LocalProcesses::hear(LocalProcess& process, const FromProcess& message, Tim
   } else if (const auto* const shortage = std::get_if<Shortage>(&message)) {
     if (process.rank) hear_shortage(*process.rank, *shortage);
   } else if (const auto* const partners = std::get_if<Partners>(&message)) {
-    if (process.rank) process.partners = agents_of(partners->ranks);
+    if (process.rank) hear_partners(process, partners->ranks);
   } else if (std::holds_alternative<FailureSeen>(message)) {
     process.standing.has_failed = true;
     process.standing.is_carrying_on = false;
@@ -53,12 +53,19 @@ void LocalProcesses::hear_shortage(Rank rank, const Shortage& shortage) {
   raise_alarm(shortage.cause);
 }
 
-AgentSet LocalProcesses::agents_of(const RankSet& ranks) const {
-  AgentSet agents;
-  if (!ranks.fits(roster().size())) return agents;
-  for (const Rank rank : ranks.ranks())
-    agents.insert(membership_->electorate().number_of(roster().members[rank].agent).value());
-  return agents;
+void LocalProcesses::hear_partners(LocalProcess& process, const RankSet& ranks) {
+  process.partners.clear();
+  process.lost_partners.clear();
+  process.partners_told_in = roster().generation;
+  process.spare_nodes_then = process.flags().spare_nodes;
+  if (!ranks.fits(roster().size())) return;
+  for (const Rank rank : ranks.ranks()) process.partners.insert(roster().members[rank].agent);
+}
+
+/// A restore that has made up for the losses may have put them anywhere.
+bool LocalProcesses::has_new_copies(const LocalProcess& process) const {
+  return process.rank && process.partners_told_in < roster().generation &&
+         process.flags().spare_nodes >= process.spare_nodes_then;
 }
 
 void LocalProcesses::note_exit(std::uint64_t incarnation, bool is_orderly) {
@@ -110,11 +117,18 @@ void LocalProcesses::close_generation(const RanksByIncarnation& staying) {
   for (Rank rank = 0; rank < roster().size(); ++rank) {
     if (!staying.contains(roster().members[rank].incarnation)) ruling.verdict.lost.insert(rank);
   }
+  const bool may_have_moved_copies =
+      roster().begins_with_hand_over ||
+      !std::ranges::all_of(membership_->known().reports.all(), &RankSet::empty, &Report::withdrawn);
   for (auto& [incarnation, process] : processes_) {
     if (process.is_member() && !has_told_ruling_) notices_.push_back({{incarnation}, ruling});
     if (process.request && !staying.contains(incarnation)) refuse(process, refusal_of_the_excluded);
     process.rank.reset();
-    process.partners = {};
+    if (may_have_moved_copies || has_new_copies(process)) process.partners.clear();
+    for (const Rank rank : ruling.verdict.lost.ranks()) {
+      const AgentId agent = roster().members[rank].agent;
+      if (process.partners.contains(agent)) process.lost_partners.insert(agent);
+    }
   }
   leavers_.reset();
   has_told_ruling_ = false;
@@ -220,13 +234,24 @@ void LocalProcesses::hear(const Succession& succession) {
   }
 }
 
-AgentSet LocalProcesses::partners() const {
+void LocalProcesses::report_partners() {
+  Report& report = membership_->own_report();
+  report.partners = {};
+  report.spare_partners.reset();
   AgentSet agents;
+  std::optional<int> spare;
   for (const auto& [incarnation, process] : processes_) {
-    if (process.rank && process.partners.empty()) return {};
-    agents.merge(process.partners);
+    if (!process.rank || (process.partners.empty() && process.flags().holds_nothing)) continue;
+    if (process.partners.empty() || has_new_copies(process)) return;
+    for (const AgentId id : process.partners) {
+      if (const auto agent = membership_->electorate().number_of(id)) agents.insert(*agent);
+    }
+    if (process.partners_told_in == roster().generation) continue;
+    const int left = process.spare_nodes_then - static_cast<int>(process.lost_partners.size());
+    spare = std::min(left, spare.value_or(left));
   }
-  return agents;
+  report.partners = std::move(agents);
+  if (spare) report.spare_partners = std::max(*spare, 0);
 }
 
 bool LocalProcesses::have_progressed() const {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <unordered_map>
 
 #include "membership/membership.hpp"
@@ -43,8 +44,12 @@ struct LocalProcess {
   bool is_new = true;
   /// It was admitted at a regroup, and no earlier generation has made progress with it.
   bool is_untried = false;
-  /// As in its last Partners of this generation.
-  AgentSet partners;
+  /// As in its last Partners, with the generation of that and its `spare_nodes` then.
+  std::set<AgentId> partners;
+  int partners_told_in = 0;
+  int spare_nodes_then = 0;
+  /// Those of them that have lost a process in a generation that is over.
+  std::set<AgentId> lost_partners;
   /// While it waits in regroup().
   std::optional<RegroupRequest> request;
   Time asked_at;
@@ -91,6 +96,7 @@ class LocalProcesses {
   void raise_alarm(const Cause& cause);
   void read_ledgers();
   void report_untried();
+  void report_partners();
   /// Before the generation that it ends is closed.
   void hear(const Succession& succession);
 
@@ -104,8 +110,6 @@ class LocalProcesses {
   int spare_nodes() const;
   bool hold_nothing() const;
   Misfit misfit() const;
-  /// As in a Report.
-  AgentSet partners() const;
   /// In this generation.
   bool have_progressed() const;
   bool need_direct_paths() const;
@@ -133,7 +137,8 @@ class LocalProcesses {
   const Roster& roster() const { return membership_->known().roster; }
   void hear_abort(Rank rank, const Cause& cause);
   void hear_shortage(Rank rank, const Shortage& shortage);
-  AgentSet agents_of(const RankSet& ranks) const;
+  bool has_new_copies(const LocalProcess& process) const;
+  void hear_partners(LocalProcess& process, const RankSet& ranks);
   void report_exit(const LocalProcess& process);
   void tell_members(ToProcess message);
 

@@ -51,6 +51,8 @@ void Membership::hear(int from, const PeerMessage::Body& message, Time now) {
     hear_digest(from, *digest, now);
   } else if (const auto* const receipt = std::get_if<Receipt>(&message)) {
     if (receipt->missed.fits(electorate_.size())) sender_.hear(from, *receipt, now);
+  } else if (const auto* const packet = std::get_if<FullPacket>(&message)) {
+    path_test_.hear(from, *packet, now);
   } else if (const auto* const farewell = std::get_if<Farewell>(&message)) {
     const auto is_sound = [&](const auto& vote) {
       return !vote.value || is_well_formed(*vote.value);
@@ -124,7 +126,7 @@ bool Membership::is_well_formed(const Report& report) const {
          report.untried.fits(roster_.size()) && (!report.told || is_well_formed(*report.told)) &&
          (!report.voted || is_well_formed(*report.voted)) &&
          are_agents(report.gone, report.dead, report.given_up, report.unreachable, report.vouched,
-                    report.silent_later, report.partners, report.detoured) &&
+                    report.silent_later, report.partners, report.detoured, report.cut_off) &&
          std::ranges::all_of(report.requests, are_agents, &RemovalRequest::agents);
 }
 
@@ -145,6 +147,7 @@ void Membership::repeat_to(int agent, Time now) {
   inquiry_.repeat_to(agent, now);
   repeat(judging_);
   repeat(regrouping_);
+  path_test_.repeat_to(agent, now);
 }
 
 std::optional<Cause> Membership::look_for_trouble(Time now) {
@@ -170,6 +173,10 @@ bool Membership::is_quorum_only_by_the_decision() const {
 
 void Membership::step(const Wishes& wishes, Time now) {
   deadline_ = {};
+  const bool was_test_open = path_test_.is_open();
+  path_test_.step(complaints_.deferred(), now);
+  // A drain may be waiting for that.
+  if (was_test_open && !path_test_.is_open()) deadline_.step_by(now);
   if (known_.own.cause) {
     known_.alarmed_at = std::min(known_.alarmed_at, now);
     update_doubts(now);
@@ -205,14 +212,8 @@ void Membership::update_doubts(Time now) {
   judge_requests(now);
   complaints_.update_doubts(decision(), asked_at, now);
   const bool is_any_request_open = !(known_.requesting - known_.written_off()).empty();
-  // The host that is to go may lead, and knows nothing of paths that have just died among the rest.
-  if (is_any_request_open && !decision() && sender_.is_broadcasting()) {
-    const AgentSet rest = electorate_.everyone() - known_.written_off() - complaints_.deferred();
-    known_.own.has_doubts |= std::ranges::any_of(rest.ranks(), [&](int agent) {
-      const PeerStatus& status = status_of(agent);
-      return agent != self_ && !status.is_gone && status.answered_at < known_.alarmed_at;
-    });
-  }
+  // The news of a loss does not wait for a test that only a hand-over needs.
+  known_.own.has_doubts |= path_test_.awaits_own_result() && (is_any_request_open || decision());
   if (!(known_.own.has_doubts || is_any_request_open) ||
       !deadline_.has_come(std::max(reminded_at_, published_at_) + reminder_interval(), now))
     return;

@@ -19,6 +19,7 @@
 #include "membership/decision_inquiry.hpp"
 #include "membership/lone_ruling.hpp"
 #include "membership/next_generation.hpp"
+#include "membership/path_test.hpp"
 #include "membership/traffic_limits.hpp"
 
 namespace relay {
@@ -62,6 +63,8 @@ class Membership {
   bool is_paused(int agent, Time since, Time now) {
     return colleagues_.is_paused(agent, since, now);
   }
+  /// While it is, no host may go by choice.
+  bool is_path_test_open() const { return path_test_.is_open(); }
   bool is_broadcasting() const { return sender_.is_broadcasting(); }
   /// Why the ledgers must be halted and the report given a cause, if they must. Call before step().
   std::optional<Cause> look_for_trouble(Time now);
@@ -151,6 +154,7 @@ class Membership {
   Complaints complaints_{known_, colleagues_, mesh_, deadline_};
   LoneRuling alone_{known_, complaints_, colleagues_, sender_, deadline_};
   DecisionInquiry inquiry_{known_, colleagues_};
+  PathTest path_test_{known_, colleagues_, deadline_};
 
   Time published_at_{};
   Time reminded_at_{};

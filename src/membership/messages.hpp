@@ -68,6 +68,9 @@ struct RemovalRequest {
   }
 };
 
+/// See path_test.hpp.
+enum class PathsTested : std::uint8_t { not_yet, some_in_trouble, all_direct };
+
 /// All that one agent knows at first hand. It goes to every other whenever it has changed,
 /// straight or through a leader.
 struct Report {
@@ -116,8 +119,14 @@ struct Report {
   /// The agents of its members' Partners. Only an end of a dead link tells, since reports that are
   /// alike travel as one. Empty if any agent may be among them.
   AgentSet partners;
+  /// How many more of those its commits outlive, if it has told of them in an earlier generation.
+  std::optional<int> spare_partners;
   /// Those to which it or its processes need a third. Only once any host has notice, or has failed.
   AgentSet detoured;
+  /// The ends of its processes' dead links that most thirds can't reach either. It may be one
+  /// itself.
+  AgentSet cut_off;
+  PathsTested paths_tested = PathsTested::not_yet;
   /// The most of any of its members.
   Misfit misfit = Misfit::nothing;
   /// Its processes whose misuse was their own deed, and no disagreement with another.
@@ -174,7 +183,8 @@ struct Report {
                     self.has_notice, self.may_stay, self.starved, self.shortage, self.requests,
                     self.spare_nodes, self.holds_nothing, self.silent_later, self.voted,
                     self.complete, self.refusing, self.misfit, self.erring, self.partners,
-                    self.detoured, self.was_sent_away, self.untried, self.has_progressed);
+                    self.detoured, self.was_sent_away, self.untried, self.has_progressed,
+                    self.paths_tested, self.cut_off, self.spare_partners);
   }
 };
 
@@ -316,6 +326,14 @@ using NoDecision = Signal<41>;
 /// To a leaver that stays for others: the sender reaches them all without it.
 using ThirdNotNeeded = Signal<42>;
 
+/// See path_test.hpp.
+struct FullPacket {
+  bool is_echo = false;
+  std::string padding;
+
+  static auto fields(auto& self) { return std::tie(self.is_echo, self.padding); }
+};
+
 /// Every connection opens with the dialler's AgentAddress. After that it carries these.
 struct PeerMessage {
   /// A bare Ruling or Succession is a decision. A roster is for an agent that is far behind.
@@ -325,7 +343,7 @@ struct PeerMessage {
                    OtherApplicants, PresenceQuery, Presence, RollCall, HeldUp, QueueQuery,
                    QueueState, FarewellHeard, Submission, Digest, Receipt, Pace, TooSlow, Parcel,
                    SightingQuery, Sightings, RelayRequest, RelayReceipt, DecisionQuery, NoDecision,
-                   ForwardedFarewell, ThirdNotNeeded, CarriedLinks>;
+                   ForwardedFarewell, ThirdNotNeeded, CarriedLinks, FullPacket>;
 
   /// The generation that it is about.
   std::uint64_t roster_id = 0;
@@ -355,8 +373,13 @@ struct DeadLink {
   Rank peer = 0;
   /// Its host has refused every call, which no pause explains.
   bool is_refused = false;
+  /// Of the thirds that have failed, those that the calls reached, and the rest.
+  int near_thirds = 0;
+  int far_thirds = 0;
 
-  static auto fields(auto& self) { return std::tie(self.peer, self.is_refused); }
+  static auto fields(auto& self) {
+    return std::tie(self.peer, self.is_refused, self.near_thirds, self.far_thirds);
+  }
 };
 
 /// A call to that rank has had no answer yet, and may become a DeadLink. This is said several times

@@ -43,6 +43,25 @@ AgentSet stranded_by_the_hand_over(const Findings& known, const Succession& succ
   return leavers.empty() ? AgentSet{} : hosts_to_take_along(leavers, staying, known);
 }
 
+/// A launcher that has no process left is no reason for the others to part.
+std::vector<AgentId> choose_bridges(const Findings& known, const Wishes& wishes,
+                                    const Succession& succession) {
+  AgentSet occupied;
+  AgentSet vacant;
+  for (const int agent : (known.staying - known.to_remove).ranks())
+    (succession.lost.includes(known.electorate.ranks_of(agent)) ? vacant : occupied).insert(agent);
+  if ((vacant.empty() && wishes.bridges.empty()) || !have_a_path_without_a_third(occupied, known))
+    return {};
+  std::vector<AgentId> bridges = wishes.bridges;
+  for (const int agent : vacant.ranks()) {
+    AgentSet one;
+    one.insert(agent);
+    if (objection_to_parting(one, occupied, known))
+      bridges.push_back(known.electorate.id_of(agent));
+  }
+  return bridges;
+}
+
 /// Whether a host with notice could hand over once the regroup has ended. It may soon be killed.
 bool holds_up_a_hand_over(const Findings& known, const Succession& succession) {
   bool has_leaver = false;
@@ -63,6 +82,14 @@ void limit_new_hosts(const Findings& known, Succession& succession, bool awaits_
   if (succession.news.asks_for_hand_over && succession.news.goes_on) {
     std::erase_if(succession.applicants, [&](const Member& applicant) {
       return roster.probation.failures_of(applicant.launch_rank) > 0;
+    });
+  }
+  // A misfit's hand-over is progress, so hosts that come back each time could otherwise keep the
+  // job from its work.
+  if (roster.begins_with_hand_over && succession.news.goes_on) {
+    std::erase_if(succession.applicants, [&](const Member& applicant) {
+      return roster.probation.failures_of(applicant.launch_rank) >=
+             Probation::most_failed_admissions;
     });
   }
 
@@ -128,6 +155,7 @@ Succession draw_succession(const Findings& known, const Wishes& wishes, const Ru
     succession.applicants.insert(succession.applicants.end(), applicants.begin(), applicants.end());
   }
   succession.taken_along = stranded_by_the_hand_over(known, succession);
+  succession.bridges = choose_bridges(known, wishes, succession);
   // A newcomer would be left to begin the job again.
   if (succession.news.ends_the_job() || succession.news.is_beyond_newcomers)
     succession.applicants.clear();

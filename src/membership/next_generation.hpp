@@ -20,6 +20,8 @@ struct Wishes {
   Time unexpected_due{};
   /// They do so for some time at all.
   bool awaits_any_replacement = false;
+  /// The roster's bridges that are still there.
+  std::vector<AgentId> bridges{};
 };
 
 /// The reports must be assessed. `ruling` is the decision, or else what this agent has told.

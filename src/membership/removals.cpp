@@ -15,6 +15,7 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
   RankSet lost = known.lost | electorate.ranks_of(agents | doubtful);
   RankSet holders;
   AgentSet staying;
+  AgentSet with_notice;
   bool has_heir = false;
   for (const int agent : rest.ranks()) {
     const Report& report = known.report_of(agent);
@@ -25,7 +26,8 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
     spare_nodes = std::max(spare_nodes, report.spare_nodes);
     if (running.empty() && report.applicants.empty()) continue;
     has_heir |= !report.has_notice || report.may_stay;
-    if (!report.has_notice) staying.insert(agent);
+    staying.insert(agent);
+    if (report.has_notice) with_notice.insert(agent);
   }
   // The processes have yet to count those that only keep their seats.
   if (known.roster.interim && spare_nodes != RecoveryFlags::any_number) spare_nodes = 0;
@@ -40,7 +42,8 @@ std::optional<std::string> objection_to_removing(const AgentSet& agents, const A
   if (!is_within_budget(known.roster, lost, holders, spare_nodes))
     return without_them("the last commit could be lost");
   if (!has_heir) return without_them("no host would stay to take over from those with notice");
-  return objection_to_parting(agents, staying, known);
+  // Those with notice need their paths until they have handed over.
+  return objection_to_parting(agents, staying, known, with_notice);
 }
 
 AgentSet grant_removals(const Findings& known, const AgentSet& named, const AgentSet& unheard) {

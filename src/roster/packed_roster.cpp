@@ -27,7 +27,8 @@ PackedRoster::PackedRoster(const Roster& roster)
                .late_abort = roster.late_abort,
                .lacks_quorum = roster.lacks_quorum,
                .probation = roster.probation,
-               .has_had_checkpoints = roster.has_had_checkpoints} {
+               .has_had_checkpoints = roster.has_had_checkpoints,
+               .bridges = roster.bridges} {
   for (Rank rank = 0; rank < roster.size(); ++rank) {
     const Member& member = roster.members[rank];
     if (runs_.empty() || !runs_.back().can_hold(member)) {

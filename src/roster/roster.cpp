@@ -173,6 +173,9 @@ Roster Roster::after(const Succession& succession) const {
   next.lacks_quorum = lacks_quorum || !succession.minority.empty();
   next.has_had_checkpoints = has_had_checkpoints || succession.news.has_checkpoints;
   next.id = checksum(std::as_bytes(std::span{incarnations}), id);
+  for (const AgentId bridge : succession.bridges) {
+    if (staying.insert(bridge).second) next.bridges.push_back(bridge);
+  }
   next.agents = addresses_of(std::move(staying), *this, succession);
   return next;
 }

@@ -115,10 +115,12 @@ struct Succession {
   AgentSet removed;
   /// The leavers would strand these, so they hand over and leave too.
   AgentSet taken_along{};
+  /// As in the Roster, unless an applicant of theirs is admitted.
+  std::vector<AgentId> bridges{};
 
   static auto fields(auto& self) {
     return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
-                    self.news, self.is_orderly, self.removed, self.taken_along);
+                    self.news, self.is_orderly, self.removed, self.taken_along, self.bridges);
   }
 };
 
@@ -152,7 +154,7 @@ struct Roster {
   /// The generation before, and each member's shown rank in it or `newcomer`.
   std::uint64_t previous_id = 0;
   std::vector<Rank> previous_ranks;
-  /// Those that have members, or applicants that an interim keeps waiting.
+  /// Those that have members, or applicants that an interim keeps waiting, and the `bridges`.
   std::vector<AgentAddress> agents;
   std::optional<Interim> interim;
   /// Since the last progress. One that is orderly, only names more of the lost, or only drops
@@ -172,6 +174,8 @@ struct Roster {
   Probation probation{};
   /// Some process had a Checkpoints at this regroup or an earlier one.
   bool has_had_checkpoints = false;
+  /// Agents without members or a vote, which stay as thirds for paths that no member can bridge.
+  std::vector<AgentId> bridges{};
 
   static constexpr Rank newcomer = -1;
 
@@ -207,7 +211,7 @@ struct Roster {
                     self.previous_id, self.previous_ranks, self.agents, self.interim,
                     self.fruitless_regroups, self.begins_with_hand_over, self.first_added_rank,
                     self.has_only_leavers, self.begins_with_catch_up, self.late_abort,
-                    self.lacks_quorum, self.probation, self.has_had_checkpoints);
+                    self.lacks_quorum, self.probation, self.has_had_checkpoints, self.bridges);
   }
 };
 

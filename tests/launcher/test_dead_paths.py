@@ -54,6 +54,80 @@ class DeadPaths(GatedTest):
         self.release()
         self.assert_ends(8)
 
+    def part(self, match=""):
+        """Only host 4 bridges the paths from hosts 0 and 1 to 2 and 3."""
+        self.machines.filter([f"iifname {{port{one}, port{one + 1}}} "
+                              f"oifname {{port{other}, port{other + 1}}} {match} drop"
+                              for one, other in [(0, 2), (2, 0)]])
+
+    def test_the_only_third_outlasts_its_processes_through_two_regroups(self):
+        self.make_machines(5)
+        self.start_job(5, "--timeout", 6)
+        self.part()
+        self.hold("making", 2, range(5))
+        self.release()
+        self.wait_for("held making 2", range(5))
+        self.hold("restoring", 1, range(4))
+        for process in self.hosts[4].children():
+            os.kill(process, signal.SIGKILL)
+        self.release("making", 2)
+        self.wait_for("held restoring 1", range(4))
+        self.hosts[4].wait_for_error("reach each other only through it")
+        os.kill(self.hosts[3].children()[0], signal.SIGKILL)
+        self.release("restoring", 1)
+        self.assert_ends(7, failing=[4])
+
+    def test_also_if_they_leave_a_job_without_checkpoints(self):
+        self.make_machines(3)
+        self.cut((1, 2))
+        nodes = [self.start_node(host, 3, "-n", 1, "--timeout", 4, *self.obedient_puppet,
+                                 host=address(0), prefix=self.machines.on(host))
+                 for host in range(3)]
+        puppets = {node: node.events("joined", 1) for node in nodes}
+        self.regroup(puppets, 1)
+        leaver = puppets.pop(nodes[0])
+        self.order(nodes[0], leaver, "leave")
+        self.order(nodes[0], leaver, "exit 0")
+        for generation in 2, 3:
+            self.regroup(puppets, generation)
+        for node, others in puppets.items():
+            self.order(node, others, "leave")
+            self.order(node, others, "exit 0")
+        self.assertEqual(nodes[0].finish(), 0)
+
+    def test_the_only_third_of_paths_that_have_begun_to_drop_large_packets_stays(self):
+        self.make_machines(5)
+        self.start_job(5)
+        self.part("ip length > 600")
+        for verb in ["drain", "evict"]:
+            result = self.give_order(verb, [4], force=verb == "evict")
+            self.assertIn("reach each other only through this host", result.stderr)
+        self.release()
+        self.assert_ends(10)
+
+    def test_and_after_sigterm_it_takes_one_side_along(self):
+        self.make_machines(5)
+        self.start_job(5)
+        self.part("ip length > 600")
+        self.send(signal.SIGTERM, [4])
+        self.await_failure()
+        self.release()
+        self.assert_ends(4)
+
+    def assert_the_few_go(self, match):
+        """After a regroup, only a few of the links to hosts 5 and 6 meet the fault."""
+        self.make_machines(7)
+        self.start_job(7, "--timeout", 4, "--copies", 3)
+        many, few = "{port0, port1, port2, port3, port4}", "{port5, port6}"
+        self.machines.filter([f"iifname {one} oifname {other} {match} drop"
+                              for one, other in [(many, few), (few, many)]])
+        os.kill(self.hosts[3].children()[0], signal.SIGKILL)
+        self.release()
+        self.assert_ends(9, failing=[5, 6])
+
+    def test_hosts_to_which_no_large_packet_passes_go_and_the_many_stay(self):
+        self.assert_the_few_go("ip length > 600")
+
     def start_with_two_thirds(self):
         """Only hosts 0 and 1 bridge the paths from 4 to 2 and 3."""
         self.make_machines(5)
@@ -141,6 +215,18 @@ class DeadPaths(GatedTest):
             for process in self.hosts[host].children():
                 os.kill(process, signal.SIGKILL)
         self.release()
+        self.assert_ends(6, failing=[0, 1, 4])
+
+    def test_also_if_its_partners_were_lost_in_an_earlier_generation(self):
+        self.make_machines(6)
+        self.start_job(6, "--timeout", 4)
+        self.hold("restoring", 1, range(6))
+        with self.in_one_list([self.hosts[host] for host in (1, 2, 3, 5)]):
+            self.crash([0, 4])
+        self.release()
+        self.wait_for("held restoring 1", [1, 2, 3, 5])
+        self.cut((1, 2), (1, 5), (2, 3))
+        self.release("restoring", 1)
         self.assert_ends(6, failing=[0, 1, 4])
 
     def test_the_end_that_would_be_left_without_a_third_goes(self):

@@ -22,6 +22,17 @@ class Evict(GatedTest):
         self.assertIn("was evicted", self.log)
         self.assertIn("the others have gone on without this process", self.log)
 
+    def test_its_spare_does_not_bring_it_back(self):
+        self.count = 4
+        self.hold("making", 1, range(4))
+        for host in range(4):
+            self.launch(host, "--restart", *["--spares", 1] * (host == 2))
+        self.wait_for("held making 1", range(4))
+        self.assertEqual(self.give_order("evict", [2], force=True).returncode, 0)
+        self.release()
+        self.assert_ends(6, failing=[2])
+        self.assertNotIn("restarting", self.log)
+
     def test_a_stopped_host_that_wakes_later_disturbs_nobody(self):
         self.start_job(4)
         self.send(signal.SIGSTOP, [3])

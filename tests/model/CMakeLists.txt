@@ -87,3 +87,8 @@ add_model_test(refusal refusal)
 foreach(bug refusal_unasked any_word_answers)
   add_model_bug(${bug} quorum refusal)
 endforeach()
+
+add_model_test(bridges bridges)
+foreach(bug nobody_waits only_the_carrier_waits ends_keep_quiet)
+  add_model_bug(${bug} bridged bridges)
+endforeach()

@@ -277,9 +277,14 @@ endforeach()
 add_sim_test(leaver-bridges-for-a-leaver sim --seed 1 --runs 300 --story leaver-bridges-for-a-leaver --state)
 add_sim_test(leavers-beside-a-dead-path sim --seed 1 --runs 500 --story leavers-beside-a-dead-path --state)
 add_sim_test(the-bridges-must-go sim --seed 1 --runs 300 --story the-bridges-must-go --state)
-# The checkers excuse a refusal behind a path that nobody bridges any more.
+add_sim_test(the-bridges-lose-their-processes sim --seed 1 --runs 300 --story the-bridges-lose-their-processes)
+add_sim_test(the-bridges-are-evicted sim --seed 1 --runs 300 --story the-bridges-are-evicted --state)
+add_sim_test(catches_deserting-bridge sim
+             --seed 1 --runs 20 --story the-bridges-lose-their-processes --plant deserting-bridge)
+set_tests_properties(sim.catches_deserting-bridge PROPERTIES PASS_REGULAR_EXPRESSION "it was the only bridge")
+# In these, nobody is refused at all.
 set_tests_properties(sim.leaver-bridges-for-a-leaver sim.leavers-beside-a-dead-path
-                     sim.the-bridges-must-go PROPERTIES
+                     sim.the-bridges-must-go sim.the-bridges-lose-their-processes PROPERTIES
                      PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 refused")
 add_sim_test(leavers-among-lost-packets sim --seed 1 --runs 1200 --story leavers-among-lost-packets --state)
 add_sim_test(short-timeout-beside-a-paused-third sim
@@ -287,6 +292,8 @@ add_sim_test(short-timeout-beside-a-paused-third sim
 # The checkers excuse any early drop that the job can afford.
 set_tests_properties(sim.short-timeout-beside-a-paused-third PROPERTIES
                      PASS_REGULAR_EXPRESSION " 0 broke a promise[^\n]*, 0 failed")
+add_sim_test(routes_end_once_their_path_has_healed sim
+             --like 16327054321173 --seed 16327054321173 --runs 30 --scale mixed --departures)
 add_sim_test(bad-paths-keep-moving sim --seed 1 --runs 10 --story bad-paths-keep-moving)
 add_sim_test(stalled_peer_behind_a_detour sim --seed 2569620658 --scale mixed --timeout 30 --signing all)
 add_sim_test(reset_in_a_greeting sim --seed 3001628170 --scale mixed)

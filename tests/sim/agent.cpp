@@ -73,6 +73,7 @@ void Agent::note_exit(Process& process) {
 
 void Agent::give_notice() {
   body_.has_notice = true;
+  body_.notice_at = std::min(body_.notice_at, stage_.now());
   post([this] { core_->give_notice(stage_.now()); });
 }
 
@@ -108,8 +109,11 @@ void Agent::step() {
   std::vector<AgentCore::Notice> notices = core_->step(now);
   follow_roster();
   keep_record();
-  if (core_->drain().is_taken_along() && !std::exchange(body_.has_notice, true))
-    note_being_taken_along();
+  if (core_->drain().is_taken_along() && !std::exchange(body_.has_notice, true)) {
+    stage_.trace("agent {} is taken along", body_.id);
+    body_.notice_at = now;
+    cohort_->taken_along.push_back(&body_);
+  }
   if (record_ != nullptr && record_->halted_at != never && !cohort_->messages_until_alarm)
     cohort_->messages_until_alarm = messages_before;
   if (!body_.thread.is_running()) {
@@ -126,8 +130,10 @@ void Agent::step() {
   };
   const bool is_early =
       stage_.scenario.plant == Plant::early_farewell && std::ranges::any_of(processes_, has_left);
+  const bool deserts =
+      stage_.scenario.plant == Plant::deserting_bridge && core_->is_a_bridge_without_members();
   if (body_.left_at == never && (body_.must_leave || is_vacated || is_early ||
-                                 (processes_left_ == 0 && !core_->is_needed()))) {
+                                 (processes_left_ == 0 && (!core_->is_needed() || deserts)))) {
     stage_.trace("agent {} says farewell", body_.id);
     body_.left_at = now;
     core_->leave(now);
@@ -137,33 +143,6 @@ void Agent::step() {
   const bool awaits_children = processes_left_ > 0 && !body_.must_leave;
   if (core_->has_left() && !awaits_children) return end(FakeNetwork::Parting::close, {});
   body_.thread.wake_by(core_->deadline());
-}
-
-void Agent::note_being_taken_along() {
-  stage_.trace("agent {} is taken along", body_.id);
-  bool has_leaver = false;
-  std::vector<int> staying;
-  for (const AgentRecord& record : cohort_->agents) {
-    const std::optional<AgentCore>& core = population_.agents[record.body->id]->core_;
-    if (record.ranks.empty() || (core && core->drain().is_taken_along())) continue;
-    const auto leaves = [&](Rank rank) { return cohort_->body_of(rank).must_leave; };
-    const bool is_leaver =
-        record.body->has_notice || std::ranges::all_of(record.ranks.ranks(), leaves);
-    has_leaver |= is_leaver;
-    if (!is_leaver) staying.push_back(record.body->host);
-  }
-  const auto were_lately_cut = [&](int host, int other) {
-    return std::ranges::any_of(stage_.paths.cuts(), [&](const Cut& cut) {
-      return cut.separates(host, other) && cut.end > stage_.now() - timeout;
-    });
-  };
-  const auto would_lose = [&](int other) {
-    return were_lately_cut(body_.host, other) && std::ranges::all_of(staying, [&](int third) {
-             return were_lately_cut(body_.host, third) || were_lately_cut(third, other);
-           });
-  };
-  if (!has_leaver || std::ranges::none_of(staying, would_lose))
-    stage_.report("Accuracy", "agent {} is taken along, though no leaver strands it", body_.id);
 }
 
 void Agent::follow_roster() {

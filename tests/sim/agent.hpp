@@ -42,7 +42,6 @@ class Agent {
  private:
   void post(std::function<void()> errand);
   void step();
-  void note_being_taken_along();
   void follow_roster();
   void keep_record();
   void pass_on(std::vector<AgentCore::Notice> notices);

@@ -72,6 +72,7 @@ struct AgentBody {
   /// When the others had them. It ends then, unless some of its processes run on.
   Time parted_at = never;
   bool has_notice = false;
+  Time notice_at = never;
   /// When each order to evict it was given, by its id, unless that was refused.
   std::map<std::uint64_t, Time> evictions;
   /// When an agent accepted the first of those.

@@ -100,6 +100,10 @@ struct Cohort {
   std::vector<MemberRecord> records;
   /// In the order of their lowest ranks.
   std::vector<AgentRecord> agents;
+  /// As in the roster.
+  std::vector<const AgentBody*> bridges;
+  /// Those that had no notice until the succession gave them one.
+  std::vector<const AgentBody*> taken_along;
   /// The agents that were in the job at its last commit before this generation.
   std::set<AgentId> proven;
   /// The regroups in a row that have dropped only hosts on probation.

@@ -182,8 +182,8 @@ Scenario leavers_among_lost_packets(std::uint64_t seed) {
   return scenario;
 }
 
-/// Some hosts reach the rest only through one or two, which get notice or call leave().
-Scenario the_bridges_must_go(std::uint64_t seed) {
+/// Some hosts reach the rest only through one or two, which each meet one of those `fates`.
+Scenario befall_the_bridges(std::uint64_t seed, std::initializer_list<Kind> fates) {
   Random random{seed + 1};
   Scenario scenario = long_job_on(random.between(4, 7), seed);
   const std::vector<int> hosts = shuffled_hosts(scenario.host_count, random);
@@ -197,9 +197,24 @@ Scenario the_bridges_must_go(std::uint64_t seed) {
     }
   }
   for (const int bridge : std::span{hosts}.first(bridges)) {
-    scenario.faults.push_back(later(random.pick({Kind::notice, Kind::hand_over}), bridge,
-                                    2 * timeout + random.skewed_up_to(timeout)));
+    scenario.faults.push_back(
+        later(random.pick(fates), bridge, 2 * timeout + random.skewed_up_to(timeout)));
   }
+  return scenario;
+}
+
+Scenario the_bridges_must_go(std::uint64_t seed) {
+  return befall_the_bridges(seed, {Kind::notice, Kind::hand_over});
+}
+
+/// Their launchers live on, so nobody else is lost.
+Scenario the_bridges_lose_their_processes(std::uint64_t seed) {
+  return befall_the_bridges(seed, {Kind::crash, Kind::crash, Kind::leave});
+}
+
+Scenario the_bridges_are_evicted(std::uint64_t seed) {
+  Scenario scenario = befall_the_bridges(seed, {Kind::evict});
+  scenario.spare_nodes = 2;
   return scenario;
 }
 
@@ -229,6 +244,8 @@ std::map<std::string, Story> detour_stories() {
           {"leavers-beside-a-dead-path", leavers_beside_a_dead_path},
           {"leavers-among-lost-packets", leavers_among_lost_packets},
           {"the-bridges-must-go", the_bridges_must_go},
+          {"the-bridges-lose-their-processes", the_bridges_lose_their_processes},
+          {"the-bridges-are-evicted", the_bridges_are_evicted},
           {"short-timeout-beside-a-paused-third", short_timeout_beside_a_paused_third}};
 }
 

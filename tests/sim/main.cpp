@@ -31,6 +31,9 @@ struct Settings {
   Scale scale = Scale::any;
   /// --story: a rare race, written by hand. Choose one to try that race. No journal entry.
   Story story = nullptr;
+  /// --like: the faults of that seed with the delays of each run. Use it to keep a rare find that
+  /// any change would move. See journal/2744-seeds-that-cannot-drift.md.
+  std::optional<std::uint64_t> model_seed;
   /// --plant: a bug that must be caught. Use it to test the checkers. See journal/07-simulation.md.
   Plant plant = Plant::none;
   /// --deny: the checkers do without one excuse. Use it to show the open bug behind that. See
@@ -152,8 +155,9 @@ class Sweep {
 
   Result run_one(std::uint64_t seed, const std::optional<Fault>& extra_fault,
                  const std::string& its_flag) {
+    const std::uint64_t model = settings_.model_seed.value_or(seed);
     Scenario scenario =
-        settings_.story ? settings_.story(seed) : draw_scenario(seed, settings_.scale);
+        settings_.story ? settings_.story(model) : draw_scenario(model, settings_.scale);
     if (!settings_.story && settings_.scale < Scale::ambush) add_agents(scenario);
     add_sockets(scenario);
     add_gateways(scenario);
@@ -176,6 +180,7 @@ class Sweep {
     if (settings_.has_lanes) scenario.hops = 3;
     if (settings_.has_taken_ports) add_taken_ports(scenario);
     if (settings_.has_departures) add_departures(scenario);
+    if (settings_.model_seed) scenario.seed = seed;
     if (extra_fault) scenario.faults.push_back(*extra_fault);
     const Result result = sim::run(scenario, settings_.is_traced);
 
@@ -207,6 +212,7 @@ void add_choice(CLI::App& app, const char* flag, Choice& choice, const char* hel
 
 void add_options(CLI::App& app, Settings& settings) {
   app.add_option("--seed", settings.first_seed, "The first seed. Default: a fresh one");
+  app.add_option("--like", settings.model_seed, "Each run has the job and the faults of this seed");
   app.add_option("--runs", settings.runs, "How many seeds in a row")->check(CLI::PositiveNumber);
   app.add_option("--threads", settings.threads, "Default: one a core")->check(CLI::PositiveNumber);
   app.add_flag("--trace", settings.is_traced, "Print what happens. Best with one run");
@@ -297,6 +303,7 @@ void add_options(CLI::App& app, Settings& settings) {
               {"early-farewell", Plant::early_farewell},
               {"forgotten-losses", Plant::forgotten_losses},
               {"curt-eviction", Plant::curt_eviction},
+              {"deserting-bridge", Plant::deserting_bridge},
               {"reckless-budget", Plant::reckless_budget}});
 }
 

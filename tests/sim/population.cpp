@@ -105,6 +105,10 @@ Cohort& Population::cohort_of(const Roster& roster) {
     cohort.records[rank] = {&body, place->second};
     ids.push_back(body.id);
   }
+  for (const auto& agent : agents) {
+    if (std::ranges::count(roster.bridges, id_of(agent->body())) > 0)
+      cohort.bridges.push_back(&agent->body());
+  }
   stage.trace("generation {:x} follows {:x}, with processes {}", roster.id, roster.previous_id,
               ids);
   return cohort;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "agent.hpp"
+#include "bridge_checker.hpp"
 #include "process.hpp"
 
 namespace relay::sim {
@@ -301,11 +302,12 @@ class RegroupChecker {
     for (int agent = 0; agent < std::ssize(cohort_.agents); ++agent) {
       const AgentBody& body = *cohort_.agents[agent].body;
       const auto could_reach = [&](const AgentRecord& other) {
-        const auto bridges = [&](const AgentRecord& third) {
-          return stage_.scenario.has_detours() && third.body->ended_at >= first_request &&
-                 has_path(body, *third.body) && has_path(*third.body, *other.body);
+        const auto bridges = [&](const AgentBody* third) {
+          return stage_.scenario.has_detours() && third->ended_at >= first_request &&
+                 has_path(body, *third) && has_path(*third, *other.body);
         };
-        return has_path(body, *other.body) || std::ranges::any_of(cohort_.agents, bridges);
+        return has_path(body, *other.body) || std::ranges::any_of(cohort_.bridges, bridges) ||
+               std::ranges::any_of(cohort_.agents, bridges, &AgentRecord::body);
       };
       if (body.left_at <= next.founded_at) left.insert(agent);
       if (body.ended_at >= first_request && std::ranges::any_of(next.agents, could_reach)) {
@@ -354,7 +356,8 @@ class RegroupChecker {
       if (!vacated) continue;
       const Time due = *vacated + time_to_say_farewell;
       if (std::min(agent.body->left_at, agent.body->ended_at) <= due ||
-          agent.body->thread.was_paused_in({*vacated, due}))
+          agent.body->thread.was_paused_in({*vacated, due}) ||
+          may_be_needed_as_a_bridge(stage_, cohort_, *agent.body, {*vacated, due}))
         continue;
       return stage_.report("Quorum",
                            "agent {} keeps its vote, although all its processes have left",

@@ -130,6 +130,7 @@ enum class Plant {
   reckless_budget,
   forgotten_losses,
   curt_eviction,
+  deserting_bridge,
 };
 
 /// What the checkers let pass only because a bug is open. journal/1523-which-excuses-stay.md has

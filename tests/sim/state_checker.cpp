@@ -46,7 +46,7 @@ void check_evictions(Population& population, const Cohort& cohort, const Cohort&
     const Body& body = *record.body;
     if (committers.roster.begins_with_hand_over && body.agent.has_notice && record.has_committed())
       continue;
-    if (record.has_left_at_commit) continue;
+    if (record.has_left_at_commit && record.has_finished) continue;
     const std::uint64_t node = committers.roster.members[rank].node_key;
     lost.insert(node);
     if (body.has_crashed || !body.agent.was_evicted_in_health) failed.insert(node);

@@ -119,9 +119,14 @@ bool Troubles::may_miss_farewell(int agent, int leaver) const {
          std::ranges::any_of(stage_.paths.cuts(), is_in_the_way);
 }
 
+const AgentBody& Troubles::body_of(int third) const {
+  const auto bridge = third - std::ssize(cohort_.agents);
+  return bridge < 0 ? *cohort_.agents[third].body : *cohort_.bridges[bridge];
+}
+
 std::vector<Interval> Troubles::direct_outages(int agent, int other) const {
-  const AgentBody& one = *cohort_.agents[agent].body;
-  const AgentBody& two = *cohort_.agents[other].body;
+  const AgentBody& one = body_of(agent);
+  const AgentBody& two = body_of(other);
   const bool is_signed =
       stage_.scenario.can_sign(one.host, two.host) && stage_.scenario.can_sign(two.host, one.host);
   std::vector<Interval> outages;
@@ -157,14 +162,14 @@ std::vector<Interval> Troubles::direct_outages(int agent, int other) const {
 }
 
 std::vector<Interval> Troubles::spans_between(int agent, int third, int other) const {
-  const AgentRecord& record = cohort_.agents[third];
+  const AgentBody& body = body_of(third);
   const auto is_new = [&](Rank rank) {
     return cohort_.roster.previous_ranks[rank] == Roster::newcomer;
   };
-  const bool has_just_come =
-      cohort_.roster.generation > 0 && std::ranges::all_of(record.ranks.ranks(), is_new);
-  std::vector<Interval> spans{{has_just_come ? cohort_.founded_at : Time{},
-                               std::min(record.body->left_at, record.body->ended_at)}};
+  const bool has_just_come = cohort_.roster.generation > 0 && third < std::ssize(cohort_.agents) &&
+                             std::ranges::all_of(cohort_.agents[third].ranks.ranks(), is_new);
+  std::vector<Interval> spans{
+      {has_just_come ? cohort_.founded_at : Time{}, std::min(body.left_at, body.ended_at)}};
   for (const int end : {agent, other}) {
     for (const Interval& outage : direct_outages(end, third)) spans = without(spans, outage);
   }
@@ -182,11 +187,10 @@ std::vector<Interval> Troubles::without_the_bridged(std::vector<Interval> outage
     return outages;
   // The third may have to call both ends again, and then be found.
   const Duration shortest_bridge = 2 * keepalive_gap() + 6 * stage_.scenario.round_trip;
-  for (int third = 0; third < std::ssize(cohort_.agents) && !outages.empty(); ++third) {
+  for (int third = 0; third < count_thirds() && !outages.empty(); ++third) {
     if (third == agent || third == other) continue;
     std::vector<Interval> spans = spans_between(agent, third, other);
-    for (const Interval& pause : cohort_.agents[third].body->thread.pauses())
-      spans = without(spans, pause);
+    for (const Interval& pause : body_of(third).thread.pauses()) spans = without(spans, pause);
     for (const Interval& span : spans) {
       if (span.end - shortest_bridge >= span.start)
         outages = without(outages, {span.start, later_by(span.end, -age_of_a_sighting)});
@@ -203,8 +207,8 @@ bool Troubles::awaits_a_sleeper(int agent, int other, const Interval& wait) cons
     };
   };
   bool could_any = false;
-  for (int third = 0; third < std::ssize(cohort_.agents); ++third) {
-    const AgentBody& body = *cohort_.agents[third].body;
+  for (int third = 0; third < count_thirds(); ++third) {
+    const AgentBody& body = body_of(third);
     if (third == agent || third == other || had_gone_by(body, wait.start)) continue;
     if (std::ranges::none_of(body.thread.pauses(), covers(wait))) return false;
     could_any |= body.evictions.empty() && !has_passed_pause_limit(body.thread, wait.end) &&
@@ -218,8 +222,12 @@ Time Troubles::end_of_wait_for_a_third(int agent, Time time) const {
   if (!stage_.scenario.has_detours()) return dawn;
   std::vector<int> thirds;
   std::optional<Time> due;
-  for (int other = 0; other < std::ssize(cohort_.agents); ++other) {
+  for (int other = 0; other < count_thirds(); ++other) {
     if (other == agent) continue;
+    if (other >= std::ssize(cohort_.agents)) {
+      if (direct_outages(agent, other).empty()) thirds.push_back(other);
+      continue;
+    }
     const std::vector<Interval> outages = outages_between(agent, other);
     const auto found =
         std::ranges::find_if(outages, [&](const Interval& outage) { return outage.start <= time; });
@@ -229,11 +237,11 @@ Time Troubles::end_of_wait_for_a_third(int agent, Time time) const {
   if (!due) return dawn;
   Time last = dawn;
   for (const int sleeper : thirds) {
-    const AgentBody& body = *cohort_.agents[sleeper].body;
+    const AgentBody& body = body_of(sleeper);
     for (const Interval& pause : body.thread.pauses()) {
       const Time end = std::min({pause.end, body.ended_at, time});
       const auto runs = [&](int third) {
-        const AgentBody& one = *cohort_.agents[third].body;
+        const AgentBody& one = body_of(third);
         return std::min(one.left_at, one.ended_at) >= end &&
                !one.thread.was_paused_in({end - 1ns, end - 1ns});
       };

@@ -61,6 +61,9 @@ class Troubles {
  private:
   /// However short.
   std::vector<Interval> direct_outages(int agent, int other) const;
+  /// Thirds go by their places too, and the cohort's bridges come after its agents.
+  int count_thirds() const { return std::ssize(cohort_.agents) + std::ssize(cohort_.bridges); }
+  const AgentBody& body_of(int third) const;
   /// The times in which that third reached both, and was there to be asked.
   std::vector<Interval> spans_between(int agent, int third, int other) const;
   std::vector<Interval> without_the_bridged(std::vector<Interval> outages, int agent,

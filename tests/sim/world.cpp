@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "agent.hpp"
+#include "bridge_checker.hpp"
 #include "outcome_checker.hpp"
 #include "process.hpp"
 #include "regroup_checker.hpp"
@@ -210,6 +211,7 @@ void World::check() {
     const Troubles troubles{stage_, cohort};
     check_outcomes(stage_, cohort, troubles, population_.cohorts);
     check_regroups(population_, cohort, troubles);
+    check_bridges(population_, cohort);
     count(cohort);
     count_messages(cohort);
   }

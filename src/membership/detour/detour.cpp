@@ -18,6 +18,16 @@ PeerStatus better_of(const PeerStatus& direct, PeerStatus routed) {
   return routed;
 }
 
+/// One that is itself behind a dead path is none, though it has yet to time out.
+bool is_any_third_in_reach(DirectPaths& paths, AgentId peer) {
+  for (int member = 0; member < paths.members->size(); ++member) {
+    const AgentId id = (*paths.members)[member].id;
+    const detector::Peer* const third = id == peer ? nullptr : paths.find(id);
+    if (third != nullptr && is_sound(third->status())) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 /// A paused peer that has no room is late for a moment, and would have none for a third either.
@@ -29,7 +39,8 @@ bool Detour::calls_for_a_third(const PeerStatus& direct) const {
 
 void Detour::note_parcel(AgentId third, Time now) {
   note_working_path(third, now);
-  troubled_at_ = now;
+  // Two routes must not keep each other going once the path has healed.
+  if (!route_) troubled_at_ = now;
   has_had_parcel_ = true;
 }
 
@@ -134,7 +145,7 @@ void Detour::judge(const PeerStatus& direct, DirectPaths& paths, Search& search,
   // The job is ending, and the hosts that bridged this path have left. They had its farewell, or
   // nothing could bring it now.
   if (paths.context.is_leaving() && !paths.must_be_heard && answered_at_ && !route_ &&
-      is_troubled(direct) && !search.has_possible_third(peer_))
+      is_troubled(direct) && !is_any_third_in_reach(paths, peer_))
     status_.is_told = true;
 }
 

@@ -9,7 +9,6 @@
 //   NEW_CONVEYORS  if set, each epoch has its own
 //   LINGERS   if set, it stays for a minute after a failure
 //   AWAITS    a file that must exist before it makes its conveyor
-//   LEAVES    a file that has rank 4 call leave() after its epoch
 #include <unistd.h>
 
 #include <chrono>
@@ -54,11 +53,6 @@ void run_until_failure(relay::Job& job) {
       }
     }
     if (!conveyor.failure()) std::printf("done %.1f on %d\n", now(), job.size());
-    const char* const order = std::getenv("LEAVES");
-    if (order && job.rank() == 4 && ::access(order, F_OK) == 0) {
-      job.leave();
-      std::exit(0);
-    }
   }
   const auto failure = *conveyor.failure();
   std::printf("failed %.1f %s %zu named: %s\n", now(), to_string(failure.reason).data(),

@@ -37,6 +37,7 @@ int main() try {
   std::signal(SIGUSR1, [](int) { std::_Exit(3); });
   std::signal(SIGUSR2, [](int signal) { order = signal; });
   auto job = relay::Job::join();
+  if (std::getenv("KILLS_ITS_LAUNCHER") && ::kill(::getppid(), SIGKILL) == 0) std::_Exit(3);
   const bool has_failed = job.run_with_recovery(work).has_value();
   std::puts(has_failed ? "gave up" : "finished");
   return has_failed;

@@ -45,15 +45,18 @@ class AgentAmongPeers : public testing::Test {
     for (auto& [agent, line] : in) line->answered_at = now;
     for (auto& [agent, line] : out) line->acknowledge();
     for (AgentCore::Notice& notice : core.step(now)) notices.push_back(std::move(notice.message));
-    for (auto& [agent, line] : in) deny_sightings(agent);
+    for (auto& [agent, line] : in) answer_for(agent);
   }
 
-  /// No peer reaches one that this agent does not.
-  void deny_sightings(int agent) {
+  /// It echoes full packets, and reaches no peer that this agent does not.
+  void answer_for(int agent) {
     if (!out.contains(agent)) return;
     const Line& line = *out[agent];
     for (std::size_t& read = read_[&line]; read < line.sent.size(); ++read) {
       const auto message = wire::decode<PeerMessage>(line.sent[read]);
+      const auto* const packet = message ? std::get_if<FullPacket>(&message->body) : nullptr;
+      if (packet != nullptr && !packet->is_echo && !without_echo.contains(agent))
+        say(agent, FullPacket{.is_echo = true});
       const auto* const query = message ? std::get_if<SightingQuery>(&message->body) : nullptr;
       if (query == nullptr) continue;
       Sightings answer{query->asked_ticks};
@@ -69,6 +72,13 @@ class AgentAmongPeers : public testing::Test {
   /// About the first generation.
   void say(int agent, PeerMessage::Body body) {
     in[agent]->inbox.push_back(wire::encode(PeerMessage{roster.id, 0, std::move(body)}));
+  }
+
+  /// In its first report of this generation.
+  void let_paths_pass_their_test(int agent) {
+    const Report report{.version = 1, .paths_tested = PathsTested::all_direct};
+    in[agent]->inbox.push_back(
+        wire::encode(PeerMessage{core.roster()->id, core.roster()->generation, report}));
   }
 
   void reset_connections_with(int agent) {
@@ -101,6 +111,7 @@ class AgentAmongPeers : public testing::Test {
   std::map<int, Line*> in;
   std::map<int, Line*> out;
   std::vector<ToProcess> notices;
+  AgentSet without_echo;
 
  private:
   std::map<const Line*, std::size_t> read_;

@@ -119,7 +119,7 @@ TEST(Blame, NamesMoreNodesIfTheFewestWouldTakeTheCommitAlong) {
   EXPECT_THAT(reports.named_by(5), ElementsAre(1, 3));
 }
 
-TEST(Blame, FallsOnTheEndThatOnlyHostsWithoutProcessesBridgeToTheRest) {
+TEST(Blame, FallsOnTheEndThatOnlyHostsThatHaveGoneBridgeToTheRest) {
   ReportsWithCopies reports{6};
   reports.kill_link(1, 2);
   reports.by_agent[1].detoured = set_of({0, 3, 4});
@@ -127,9 +127,19 @@ TEST(Blame, FallsOnTheEndThatOnlyHostsWithoutProcessesBridgeToTheRest) {
   reports.by_agent[2].is_suspect = true;
   EXPECT_THAT(reports.named_by(3), ElementsAre(2));
   reports.crash(5);
-  EXPECT_THAT(reports.named_by(3), ElementsAre(1));
-  reports.by_agent[5].expects_applicant = true;
   EXPECT_THAT(reports.named_by(3), ElementsAre(2));
+  reports.by_agent[3].gone = set_of({5});
+  EXPECT_THAT(reports.named_by(3), ElementsAre(1, 5));
+}
+
+TEST(Blame, FallsOnTheEndsThatMostThirdsCannotReachThoughTheyAreMore) {
+  ReportsWithCopies reports{8};
+  reports.kill_link(2, 6);
+  reports.kill_link(2, 7);
+  reports.by_agent[2].unreachable = set_of({6, 7});
+  EXPECT_THAT(reports.named_by(0), ElementsAre(2));
+  reports.by_agent[2].cut_off = set_of({6, 7});
+  EXPECT_THAT(reports.named_by(0), ElementsAre(6, 7));
 }
 
 TEST(Blame, OfEndsThatAreOtherwiseAlikeFallsOnTheOneWithMoreDetours) {

@@ -39,6 +39,13 @@ TEST_F(Bridges, TheOnlyOneIsNotEvicted) {
   EXPECT_EQ(objection_to_removing(set_of({3}), {}, known), std::nullopt);
 }
 
+TEST_F(Bridges, NorWhileThoseBehindItHaveYetToHandOver) {
+  for (const int end : {2, 3})
+    known.merge({&end, 1}, {.version = 1, .detoured = set_of({0, 1}), .has_notice = true}, 30s,
+                Time{});
+  EXPECT_TRUE(objection_to_removing(set_of({4}), {}, known));
+}
+
 TEST_F(Bridges, AHostThatHasADeadPathToEitherEndIsNone) {
   cut(1, set_of({0, 2}));
   cut(3, set_of({0}));
@@ -107,7 +114,63 @@ TEST_F(AgentBesideDeadPaths, CallsItsDrainOffOnTheWordOfTheEnds) {
   EXPECT_FALSE(ledger.header().is_halted);
 }
 
+TEST_F(AgentBesideDeadPaths, DoesNotLeaveBeforeThoseOfItsCommandThatNeedIt) {
+  carry_links_among_the_rest();
+  core.hear(process, Order{.id = 1, .to_drain = {id_of(0), id_of(2), id_of(3)}}, now);
+  run_for(4s);
+  EXPECT_TRUE(core.drain().has_notice());
+  run_for(2s);
+  EXPECT_FALSE(core.drain().has_notice());
+  EXPECT_FALSE(ledger.header().is_halted);
+}
+
+TEST_F(AgentBesideDeadPaths, ForgetsTheLinksOfAGenerationOnceTheNextHasGotWorkDone) {
+  core.set_bridge_gauge([ended_at = now](Time since) {
+    return since > ended_at ? detour::Paths{}
+                            : detour::Paths{{2, 3}, {3, 2}, {2, 4}, {4, 2}, {3, 4}, {4, 3}};
+  });
+  core.hear(process, RegroupRequest{}, now);
+  run_for(200ms);
+  say(1, Succession{});
+  run_for(2s);
+  EXPECT_TRUE(core.drain().objection_to_order({}, now));
+  ledger.header().conduct.has_progressed = true;
+  run_for(200ms);
+  EXPECT_EQ(core.drain().objection_to_order({}, now), std::nullopt);
+}
+
+TEST_F(AgentBesideDeadPaths, IsNotDrainedWhileTheOnlyOtherThirdIsPaused) {
+  core.hear(process, Order{.id = 1}, now);
+  const auto tested = PathsTested::some_in_trouble;
+  say(1, Report{.version = 1, .detoured = set_of({2}), .paths_tested = tested});
+  say(2, Report{.version = 1, .detoured = set_of({1}), .paths_tested = tested});
+  run_for(10s);
+  EXPECT_FALSE(ledger.header().recovery.has_notice);
+  say(3, Report{.version = 1, .paths_tested = PathsTested::all_direct});
+  run_for(100ms);
+  EXPECT_TRUE(ledger.header().recovery.has_notice);
+}
+
+TEST_F(AgentBesideDeadPaths, TellsWhichEndOfADeadLinkMostThirdsCannotReach) {
+  core.hear(process, DeadLink{.peer = 1, .near_thirds = 3, .far_thirds = 2}, now);
+  core.hear(process, DeadLink{.peer = 2, .near_thirds = 5, .far_thirds = 1}, now);
+  run_for(100ms);
+  EXPECT_EQ(last_report().cut_off, set_of({2}));
+  core.hear(process, DeadLink{.peer = 3, .far_thirds = 2}, now);
+  run_for(100ms);
+  EXPECT_EQ(last_report().cut_off, set_of({0, 2}));
+}
+
+TEST_F(AgentBesideDeadPaths, WaitsOnlySoLongForTheTestIfItMustGo) {
+  core.give_notice(now);
+  run_for(7s);
+  EXPECT_FALSE(ledger.header().recovery.has_notice);
+  run_for(2s);
+  EXPECT_TRUE(ledger.header().recovery.has_notice);
+}
+
 TEST_F(AgentBesideDeadPaths, WaitsForNoCommitIfItMustGo) {
+  let_paths_pass_their_test(1);
   carry_links_among_the_rest();
   ledger.header().recovery.notice_wait = 15s;
   core.give_notice(now);

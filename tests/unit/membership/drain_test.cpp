@@ -9,7 +9,10 @@ namespace {
 
 class AgentWithNotice : public AgentAmongPeers {
  protected:
-  AgentWithNotice() { flags.has_checkpoints = true; }
+  AgentWithNotice() {
+    flags.has_checkpoints = true;
+    let_paths_pass_their_test(2);
+  }
 
   void say_now(int agent, PeerMessage::Body body) {
     const PeerMessage message{core.roster()->id, core.roster()->generation, std::move(body)};
@@ -25,6 +28,7 @@ class AgentWithNotice : public AgentAmongPeers {
       core.hear(process, RegroupRequest{}, now);
       say_now(1, Succession{});
       step();
+      let_paths_pass_their_test(2);
       core.hear(process, FailedHandOver{"no room"}, now);
     }
     return tries;
@@ -92,12 +96,12 @@ TEST_F(AgentWithNotice, ThatMustGoGivesUpAfterAsManyAndIsNoHeir) {
 
 TEST_F(AgentWithNotice, ThatMustGoWaitsForAnotherToCallOffItsOrder) {
   for (const int agent : {1, 2, 3})
-    say(agent, Report{.version = 1, .has_notice = true, .may_stay = agent == 3});
+    say(agent, Report{.version = 2, .has_notice = true, .may_stay = agent == 3});
   core.give_notice(now);
   run_for(1s);
   EXPECT_FALSE(core.drain().failure());
   EXPECT_FALSE(flags.has_notice);
-  say(3, Report{.version = 2});
+  say(3, Report{.version = 3});
   run_for(1s);
   EXPECT_TRUE(flags.has_notice);
 }
@@ -148,7 +152,7 @@ TEST_F(AgentWithNotice, KeepsItsSpareForAnOrderThatIsCalledOff) {
   core.hear(process, Order{.id = 1}, now);
   run_for(1s);
   EXPECT_THAT(last_report().applicants, testing::IsEmpty());
-  for (const int agent : {1, 2, 3}) say(agent, Report{.version = 1, .has_notice = true});
+  for (const int agent : {1, 2, 3}) say(agent, Report{.version = 2, .has_notice = true});
   run_for(1s);
   EXPECT_THAT(last_report().applicants, testing::SizeIs(1));
 }

@@ -50,6 +50,20 @@ TEST_F(BesideANotice, MisfitsStillHandOver) {
   }
 }
 
+TEST_F(BesideANotice, SoDoThoseThatHaveFailedOftenButNoHandOverLetsThemBackIn) {
+  roster.probation.records = {{4, 3}, {9, 3}};
+  EXPECT_EQ(ruling_on_misuse().sent_away, newcomers);
+  roster.first_added_rank = 7;
+  for (const bool follows_a_hand_over : {false, true}) {
+    roster.begins_with_hand_over = follows_a_hand_over;
+    Succession succession{
+        .applicants = {{.incarnation = 99, .launch_rank = 9, .agent = 99}},
+        .news = {.has_progressed = true, .goes_on = true, .has_checkpoints = true}};
+    limit_new_hosts(known, succession);
+    EXPECT_EQ(succession.applicants.empty(), follows_a_hand_over);
+  }
+}
+
 TEST_F(BesideANotice, MisfitsGetOneChance) {
   hear(newcomers, {.has_notice = true, .was_sent_away = true});
   EXPECT_EQ(ruling_on_misuse().verdict.lost, newcomers);
@@ -69,6 +83,7 @@ TEST_F(BesideANotice, UnlessOnlyAReplacementCouldTakeOver) {
 }
 
 TEST_F(AgentAmongPeers, ThatHasNoticeLetsMisfitsGoFirst) {
+  let_paths_pass_their_test(1);
   core.give_notice(now);
   run_for(1s);
   ASSERT_TRUE(ledger.header().recovery.has_notice);
@@ -77,6 +92,8 @@ TEST_F(AgentAmongPeers, ThatHasNoticeLetsMisfitsGoFirst) {
   EXPECT_FALSE(ledger.header().recovery.has_notice);
   core.hear(process, RegroupRequest{}, now);
   say(1, Succession{});
+  step();
+  let_paths_pass_their_test(1);
   run_for(100ms);
   EXPECT_TRUE(ledger.header().recovery.has_notice);
 }

@@ -75,7 +75,13 @@ int Launcher::run() {
   // The survivors may need this node's vote. One other node, which has had its time, is a quorum
   // by itself once this one has left.
   const bool may_go = is_dismissing_ && options_.node_count <= 2;
-  while (agent_.is_needed() && !ending_signal_ && !may_go) wait_and_step(never);
+  for (bool has_said_so = false; agent_.is_needed() && !ending_signal_ && !may_go;) {
+    if (agent_.is_a_bridge_without_members() && !std::exchange(has_said_so, true)) {
+      os::write_log_line(concat(os::host_name(), " has no process left, but its launcher stays: ",
+                                "other hosts reach each other only through it"));
+    }
+    wait_and_step(never);
+  }
   // The job has not ended for a host that was drained, which may return.
   leave(code == 0 && !notice_.is_drained());
   if (code == 0 && notice_.is_drained())
@@ -273,7 +279,7 @@ int Launcher::fruitless_restarts(int serial) const {
 
 bool Launcher::may_restart(int serial) const {
   return !ending_signal_ && !is_dismissing_ && !(agent_.has_notice() && agent_.drain().is_over()) &&
-         !agent_.program(serial).has_another_build &&
+         !agent_.was_removed() && !agent_.program(serial).has_another_build &&
          fruitless_restarts(serial) < options_.max_restarts;
 }
 
