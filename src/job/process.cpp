@@ -5,7 +5,6 @@
 #include "bootstrap/late_files.hpp"
 #include "bootstrap/listening.hpp"
 #include "job/exit_witness.hpp"
-#include "job/signs_of_life.hpp"
 #include "os/environment.hpp"
 #include "os/lack.hpp"
 #include "os/log.hpp"
@@ -39,12 +38,6 @@ void Process::show_life() {
   if (!is_inherited()) ledger_memory_->header().attendance.last_call.store(Clock::now());
 }
 
-void Process::show_life_during(const std::function<void()>& work) {
-  if (!pause_limit_) return work();
-  const SignsOfLife signs{ledger_memory_->header().attendance, *pause_limit_};
-  work();
-}
-
 bool Process::is_inherited() const {
   return ::getpid() != process_id_;
 }
@@ -53,6 +46,7 @@ std::shared_ptr<Generation> Process::join() {
   auto generation = await_admission(enrol());
   first_generation_ = generation->roster.generation;
   pause_limit_ = pause_limit_from(generation->roster.pause_limit_ms());
+  if (pause_limit_) detail::OwnWork::watch();
   if (timeouts_.pause_limit && (!pause_limit_ || *pause_limit_ > *timeouts_.pause_limit + 1ms)) {
     os::log(os::LogLevel::warn, "rank ", generation->self,
             " asks for a shorter pause limit than the job began with, and does not get it");
@@ -117,7 +111,7 @@ std::shared_ptr<Generation> Process::regroup(Generation& generation, const Regro
   news.has_progressed = generation.has_progressed;
   news.goes_on = !news.asks_for_hand_over;
   news.has_checkpoints = custody_.knows_of_checkpoints();
-  news.has_late_files = !bootstrap::known_late_files().empty();
+  news.needs_catch_up |= !bootstrap::known_late_files().empty();
   news.awaits_catch_up = custody_.awaits_catch_up;
   const RegroupRequest request{static_cast<std::uint64_t>(std::max<Duration>(wait, 0s) / 1ms),
                                options.allow_minority, news,
@@ -294,6 +288,15 @@ bool Process::report_lack(Generation& generation, const char* resource,
 void Process::report_for_good(Generation& generation, const Shortage& shortage) {
   const auto report = [&](ControlPlane& plane) { return plane.report_shortage(shortage); };
   if (report_through(generation, report)) lasting_shortage_ = shortage;
+}
+
+void Process::drop_out_as_a_stray(Generation& generation) {
+  const std::string why = concat(
+      ProgramPlace::words_for_a_stray,
+      ", and would mix earlier work with the job's. Have newcomers skip what precedes that call, "
+      "as by a test of generation(), or run all phases in one call");
+  report_for_good(generation, {{Reason::lost, why}, why});
+  if (!generation.is_starved) abort(generation, {Reason::misuse, why});
 }
 
 void Process::abort_for(Generation& generation, const std::exception& error) {

@@ -146,17 +146,15 @@ Keeper::Snapshotter::Replay Keeper::Snapshotter::replay(
   const Time began = Clock::now();
   if (snapshot != nullptr) ++snapshot->replays;
 
-  job_.show_life_during([&] { load(snapshot); });
+  load(snapshot);
   make_again(committed, mark.half_done,
              {.ranks = mark.ranks, .lost = verdict.lost, .owner_rule = mark.owner_rule});
   struct {
     std::uint64_t digest;
     Duration time;
   } sums{0, Clock::now() - began};
-  job_.show_life_during([&] {
-    sums.digest = contents_.digest();
-    exchange_.add_up_words(std::as_writable_bytes(std::span{&sums, 1}));
-  });
+  sums.digest = contents_.digest();
+  exchange_.add_up_words(std::as_writable_bytes(std::span{&sums, 1}));
   if (sums.digest != mark.digest) {
     drop();
     throw ReplayDiffers{};
@@ -213,8 +211,9 @@ void Keeper::Snapshotter::make_again(const HalfDone& committed, const HalfDone& 
   const HalfDone rest = saved.only_those_beyond(committed);
   const std::span<const Rank> makers = contents_.makers();
   std::uint64_t index = std::ranges::find(makers, job_.rank()) - makers.begin();
-  for (; index < rest.slices_left() && !job_.failure(); index += makers.size())
-    feed_.make_slice(rest.slice_left_at(index), {&skips, 1});
+  const std::uint64_t left = rest.slices_left();
+  for (SlicesLeft unfinished{rest}; index < left && !job_.failure(); index += makers.size())
+    feed_.make_slice(unfinished.at(index), {&skips, 1});
   if (contents_.updates().finish() == Status::failed) throw EpochFailed{};
 }
 

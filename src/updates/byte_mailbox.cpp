@@ -17,6 +17,7 @@ class SizedChute final : public detail::Chute {
       : Chute(updates, detail::Reach::anywhere, options),
         handler_(std::move(handler)),
         items_(updates.job(), max_item_bytes, options.conveyor, options.assembly_bytes, this) {}
+  ~SizedChute() { note_destruction(); }
 
   [[gnu::always_inline]] void send(Rank target, std::span<const std::byte> item) {
     {
@@ -66,12 +67,18 @@ class SizedChute final : public detail::Chute {
     return status;
   }
 
+  void call_handler(std::span<const std::byte> item, Rank from) {
+    const detail::ProgramsCode call;
+    handler_(item, from);
+  }
+
   void deliver() override {
-    const auto handle = [&](detail::Backlog::Entry entry) { handler_(entry.item, entry.target); };
+    const auto handle = [&](detail::Backlog::Entry entry) {
+      call_handler(entry.item, entry.target);
+    };
     if (has_set_aside() && !deliver_set_aside(handle)) return;
     items_.pull_each([&](std::span<const std::byte> item, Rank from) {
-      handler_(item, from);
-      work_flag().raise();
+      call_handler(item, from);
       return !should_yield();
     });
   }

@@ -123,11 +123,15 @@ class Container {
   /// sure to see them once this has returned.
   void update_here(auto make) { in_place_.apply(make); }
 
-  Rank owner(const Key& key) const { return part_.place_of(key).owner; }
+  Rank owner(const Key& key) const {
+    kept_.was_owner_asked.set();
+    return part_.place_of(key).owner;
+  }
 
   /// This process's part. It changes only inside this process's own calls during a phase.
   Part& local() {
     kept_.lend<Value>();
+    kept_.was_opened.set();
     return part_;
   }
   const Part& local() const {
@@ -169,8 +173,7 @@ class Container {
     chute_.add_holder(part_.buffered_table());
     chute_.add_holder(in_place_);
     if constexpr (commutes) chute_.add_holder(*stripe_locks_);
-    part_.buffered_table().allow_log(options.buffer_bytes, chute_.work_flag(), &chute_,
-                                     &part_.walk_guard());
+    part_.buffered_table().allow_log(options.buffer_bytes, &chute_, &part_.walk_guard());
     may_reorder_keys_ = options.may_reorder_keys || detail::is_built_in<detail::Plain<Operation>>;
     kept_.enter(options, updates.partition_map());
     chute_.set_kept_part(&kept_);
@@ -188,6 +191,7 @@ class Container {
   }
 
   detail::KeptPart& kept_part() { return kept_; }
+  detail::Chute& chute() { return chute_; }
   void reserve_share_of(std::uint64_t keys) requires detail::CanErase<Part> {
     part_.reserve_share_of(keys);
   }
@@ -281,13 +285,14 @@ class Container {
     if (!replicas_->goes_to_owner()) [[unlikely]] {
       return count_at_any_target<MayWait>(key, amount);
     }
-    return count_alone<MayWait>(key, amount, owner(key));
+    return count_alone<MayWait>(key, amount, part_.place_of(key).owner);
   }
 
   template <bool MayWait>
   [[gnu::noinline]] bool count_at_any_target(const Key key, const Argument amount) {
-    if (chute_.is_witnessed()) return count_alone<MayWait>(key, amount, owner(key));
-    return count_alone<MayWait>(key, amount, replicas_->target_of(key, amount, owner(key)));
+    if (chute_.is_witnessed()) return count_alone<MayWait>(key, amount, part_.place_of(key).owner);
+    return count_alone<MayWait>(key, amount,
+                                replicas_->target_of(key, amount, part_.place_of(key).owner));
   }
 
   template <bool MayWait>
@@ -317,7 +322,7 @@ class Container {
       chute_.updates().serve();
     }
     const auto alone = std::bit_cast<Key>(word);
-    return count_alone<MayWait>(alone, 1, owner(alone));
+    return count_alone<MayWait>(alone, 1, part_.place_of(alone).owner);
   }
 
   template <bool MayWait>
@@ -380,8 +385,7 @@ class Container {
   [[gnu::noinline, gnu::flatten]] void take_in(const Arrivals<Update> batch, Operation& operation) {
     const detail::WalkGuard::Applying applying{part_.walk_guard()};
     chute_.work_flag().raise();
-    Applier{part_, operation, chute_.work_flag()}.apply(batch,
-                                                        may_reorder_keys_ && !chute_.is_closed());
+    Applier{part_, operation}.apply(batch, may_reorder_keys_ && !chute_.is_closed());
   }
 
   detail::Registration registration_;

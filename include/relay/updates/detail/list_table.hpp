@@ -7,6 +7,7 @@
 // appends. See journal/1850-lists-in-runs.md and journal/2062-when-packed-lists-do-not-pay.md.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <memory>
@@ -16,12 +17,12 @@
 #include <utility>
 #include <vector>
 
+#include "relay/base/detail/own_work.hpp"
 #include "relay/updates/detail/encoding.hpp"
 #include "relay/updates/detail/hash_table.hpp"
 #include "relay/updates/detail/key_log.hpp"
 #include "relay/updates/detail/loaded_rows.hpp"
 #include "relay/updates/detail/packed_lists.hpp"
-#include "relay/updates/detail/work_flag.hpp"
 
 namespace relay::detail {
 
@@ -93,13 +94,16 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     const List* const list = Vectors::find(key);
     return list != nullptr && list->size() * sizeof(Element) >= least_bytes;
   }
-  /// Call it with some of the keys of appends that did not wait in a log.
-  void pack_if_long(const Key& key, WorkFlag flag) {
-    if (!may_pack() || !has_long_vector(key)) return;
+  /// Call it after that many appends that did not wait in a log. It looks at the key of one, which
+  /// it draws, since any fixed place may miss a list that is appended to in a regular pattern.
+  void pack_if_long(std::size_t appends, auto key_at) {
+    if (!may_pack()) return;
+    const std::size_t drawn = (hash_key(++draws_) >> 32) * appends >> 32;
+    if (!has_long_vector(key_at(drawn))) return;
     if (!runs_) set_runs(std::make_unique<Packed>(this->slot_order()));
     // No read has asked for this, so it is no reason to unpack.
     const std::size_t cost = packing_cost_;
-    pack_vectors(flag);
+    pack_vectors();
     packing_cost_ = cost;
   }
 
@@ -154,12 +158,12 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
 
   /// Appends a lane's records, each a key and an element. If there is no memory, the log keeps just
   /// those that were not appended.
-  [[gnu::noinline]] void pack_lane(KeyLog& log, std::size_t lane, WorkFlag flag) {
+  [[gnu::noinline]] void pack_lane(KeyLog& log, std::size_t lane) {
     constexpr std::size_t record_bytes = sizeof(Key) + sizeof(Element);
-    // This bounds the builder's scratch memory, and the time between two signs of life.
+    // This bounds the builder's scratch memory.
     constexpr std::size_t most_blocks = 4096;
     if (!runs_) set_runs(std::make_unique<Packed>(this->slot_order()));
-    pack_vectors(flag);
+    pack_vectors();
     while (log.has_keys_in(lane)) {
       const KeyLog::Blocks blocks = log.blocks_of(lane, most_blocks);
       std::size_t records = 0;
@@ -171,7 +175,6 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
       });
       packing_cost_ -= std::min(packing_cost_, records / records_like_a_key);
       for (const auto block : blocks) log.pop(lane, block.size());
-      flag.raise();
     }
   }
 
@@ -191,11 +194,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   Vectors& vectors() { return *this; }
   std::size_t lane_of(const Key& key) const { return this->prefixes()(key) % KeyLog::lanes; }
 
-  void drop_vectors() {
-    Vectors empty;
-    empty.adopt_slot_order(this->slot_order());
-    vectors() = std::move(empty);
-  }
+  void drop_vectors() { vectors() = Vectors{this->slot_order()}; }
 
   /// No commit has seen them in this table.
   void set_runs(std::unique_ptr<Packed> runs) {
@@ -206,36 +205,45 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
     is_packed_.store(runs_ != nullptr, std::memory_order_release);
   }
 
-  [[gnu::noinline]] void pack_loaded(WorkFlag flag = WorkFlag{nullptr}) {
+  [[gnu::noinline]] void pack_loaded() {
     if (!loaded_) return;
-    loaded_->move_into(*runs_, flag);
+    const OwnWork own;
+    loaded_->move_into(*runs_);
     loaded_.reset();
   }
 
-  [[gnu::noinline]] void pack_vectors(WorkFlag flag = WorkFlag{nullptr}) {
-    pack_loaded(flag);
+  [[gnu::noinline]] void pack_vectors() {
+    pack_loaded();
     if (vectors().size() == 0 && !vectors().is_large()) return;
+    const OwnWork own;
     if (runs_->size() > 0) packing_cost_ += cost_of_packing_a_vector * vectors().size();
-    std::vector<std::vector<std::pair<const Key*, List*>>> by_lane(KeyLog::lanes);
-    vectors().for_each([&, prefix_of = this->prefixes()](const Key& key, List& list) {
-      by_lane[prefix_of(key) % KeyLog::lanes].emplace_back(&key, &list);
+    struct Waiting {
+      std::size_t lane;
+      const Key* key;
+      List* list;
+    };
+    std::vector<Waiting> all;
+    all.reserve(vectors().size());
+    vectors().for_each([&](const Key& key, List& list) {
+      all.push_back({lane_of(key), &key, &list});
     });
-    for (std::size_t lane = 0; lane < by_lane.size(); ++lane) {
-      const auto lists = std::move(by_lane[lane]);
-      if (lists.empty()) continue;
+    std::ranges::sort(all, {}, &Waiting::lane);
+    for (auto end = all.begin(); end != all.end();) {
+      const auto first = end;
       std::size_t elements = 0;
-      for (const auto& [key, list] : lists) elements += list->size();
-      runs_->append(lane, lists.size(), elements * sizeof(Element), [&](auto visit) {
-        for (const auto& [key, list] : lists) visit(*key, std::as_bytes(std::span{*list}));
+      for (; end != all.end() && end->lane == first->lane; ++end) elements += end->list->size();
+      const std::span<const Waiting> lists{first, end};
+      runs_->append(first->lane, lists.size(), elements * sizeof(Element), [&](auto visit) {
+        for (const Waiting& each : lists) visit(*each.key, std::as_bytes(std::span{*each.list}));
       });
       // If a later lane gets no memory, these add nothing the next time.
-      for (const auto& [key, list] : lists) *list = List{};
-      flag.raise();
+      for (const Waiting& each : lists) *each.list = List{};
     }
     drop_vectors();
   }
 
   [[gnu::noinline]] void unpack_runs() {
+    const OwnWork own;
     pack_loaded();
     if (readable_.load(std::memory_order_relaxed) != nullptr) {
       retired_ = std::exchange(runs_, std::make_unique<Packed>(*runs_));
@@ -300,6 +308,7 @@ class ListTable : public HashTable<Key, std::vector<Element>> {
   /// What packing vectors has cost since the lists were first packed, less what the runs have
   /// saved.
   std::size_t packing_cost_ = 0;
+  std::uint64_t draws_ = 0;
   /// The runs, once they have all the lists and a reader has been given them.
   mutable std::atomic<const Packed*> readable_ = nullptr;
   /// Runs that were unpacked while a reader may have had them.
