@@ -1,6 +1,7 @@
 #include "membership/pause_monitor.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "os/text.hpp"
@@ -30,9 +31,14 @@ std::optional<std::string> PauseMonitor::review(const Presence& own, Time now) {
   hear(self, own, now);
   judge(self, now);
   // Once the next agent falls short all are asked, or a run of paused ones would take long to find.
+  // Without a limit that only delays the log, and on busy hosts every agent would ask every other.
+  constexpr int fewest_to_ask = 8;
   bool is_covered = false;
+  int last_step = std::numeric_limits<int>::max();
   const int agents = membership_.electorate().size();
   for (int step = 1; step < agents && !(is_covered && step == 2); ++step) {
+    if (is_covered && !limit_) last_step = std::min(last_step, std::max(2 * step, fewest_to_ask));
+    if (step > last_step) break;
     const int agent = (self + step) % agents;
     const RankSet& ranks = membership_.electorate().ranks_of(agent);
     if (ranks.empty() || !membership_.lost().includes(ranks)) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "roster/crowd.hpp"
+
 namespace relay::detour {
 namespace {
 
@@ -14,6 +16,7 @@ constexpr int thirds_in_a_narrow_round = 3;
 constexpr int most_doublings = 16;
 /// However often it is hurried, only so many rounds are ahead of the steady pace.
 constexpr int rounds_in_a_burst = 8;
+constexpr int cost_of_a_large_round = 4;
 
 Duration steady_interval(const detector::Timing& timing) {
   return std::min<Duration>(500ms, timing.timeout / 16);
@@ -68,7 +71,10 @@ void Search::begin_round(bool full, Time now) {
   const bool is_narrow = !full && rounds_ < narrow_rounds;
   int room = is_narrow ? std::min(thirds_in_a_narrow_round, most_thirds_) : most_thirds_;
   if (members.number_of(proven_)) suggest(proven_);
-  for (const AgentId third : std::exchange(suggested_, {})) ask(third, now);
+  for (const AgentId third : std::exchange(suggested_, {})) {
+    // Busy thirds answer late and are asked again. More on top of them would make all busier.
+    if (ask(third, now) && woken_.contains(third) && may_fill_a_link(wanted_.size())) --room;
+  }
   // Each agent begins at a place of its own, which spreads the load.
   const auto start = static_cast<std::int64_t>((paths_.context.self.id % members.size()) + passed_);
   const int stride = scattering_stride(members.size());
@@ -78,7 +84,9 @@ void Search::begin_round(bool full, Time now) {
         ask(members[static_cast<int>((start + seen) * stride % members.size())].id, now) ? 1 : 0;
   if (!is_narrow) passed_ = (passed_ + seen) % members.size();
   last_round_ = now;
-  paid_until_ = std::max(paid_until_, now) + steady_interval(paths_.context.timing);
+  // A round costs its thirds something for each peer, and in a split every agent wants dozens.
+  const int cost = may_fill_a_link(wanted_.size()) && !full ? cost_of_a_large_round : 1;
+  paid_until_ = std::max(paid_until_, now) + cost * steady_interval(paths_.context.timing);
   rounds_ = std::min(rounds_ + 1, most_doublings);
 }
 
