@@ -45,6 +45,8 @@ class Agent {
     bool has_joined = false;
     /// The last program to call with that ticket has not enrolled. An earlier one may have.
     bool has_called_in_vain = false;
+    /// That is why it was turned away.
+    bool has_another_build = false;
     /// It has joined, and has neither left nor ended.
     bool is_present = false;
     /// The rest is as in Conduct.
@@ -95,6 +97,7 @@ class Agent {
   bool is_needed() const {
     return roster() != nullptr && core_->is_needed(/*can_be_replaced=*/!is_side_process_);
   }
+  bool is_a_bridge_without_members() const { return core_ && core_->is_a_bridge_without_members(); }
   bool has_members_left() const { return roster() != nullptr && core_->has_members_left(); }
   bool is_regroup_overdue(Time now) const {
     return core_ && core_->is_regroup_overdue(now - recovery_time_);
@@ -103,6 +106,7 @@ class Agent {
   bool has_notice() const { return core_ && core_->drain().has_notice(); }
   /// Only while it has notice.
   const Drain& drain() const { return core_->drain(); }
+  bool was_removed() const { return core_ && core_->was_removed(); }
   bool have_all_gone() const { return core_->have_all_gone(); }
   bool is_hung(int serial, Time now) const;
   /// It is hung, and not just because it was named lost: nobody would have it named.
@@ -132,7 +136,10 @@ class Agent {
     /// Of a process whose wrapper has closed the one that it should have inherited.
     std::optional<os::Lifeline> lifeline;
     bool has_gone = false;
+    /// It no longer exists, and is in no generation.
+    bool is_dead = false;
     bool has_called_in_vain = false;
+    bool has_another_build = false;
     /// The id of the process that has enrolled, as it is seen from here, or zero.
     int caller = 0;
     std::optional<Duration> pause_limit;

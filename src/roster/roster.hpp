@@ -70,9 +70,9 @@ struct RegroupNews {
   bool has_notice = false;
   /// A process has aborted the job, and the ruling came too early to say so.
   std::optional<Cause> late_abort{};
-  /// Files have been loaded since the start, so any newcomer must catch up.
-  bool has_late_files = false;
-  /// As in RecoveryFlags, so nobody is admitted.
+  /// Any newcomer must learn which files have been loaded since the start, or where the job is.
+  bool needs_catch_up = false;
+  /// As in ProgramPlace, so nobody is admitted.
   bool is_beyond_newcomers = false;
 
   bool is_only_of_leavers() const { return asks_for_hand_over && !goes_on; }
@@ -85,7 +85,7 @@ struct RegroupNews {
     has_checkpoints |= other.has_checkpoints;
     awaits_catch_up |= other.awaits_catch_up;
     has_notice |= other.has_notice;
-    has_late_files |= other.has_late_files;
+    needs_catch_up |= other.needs_catch_up;
     is_beyond_newcomers |= other.is_beyond_newcomers;
     keep_least(late_abort, other.late_abort);
   }
@@ -93,7 +93,7 @@ struct RegroupNews {
   static auto fields(auto& self) {
     return std::tie(self.has_progressed, self.asks_for_hand_over, self.is_unaware, self.goes_on,
                     self.has_checkpoints, self.awaits_catch_up, self.has_notice, self.late_abort,
-                    self.has_late_files, self.is_beyond_newcomers);
+                    self.needs_catch_up, self.is_beyond_newcomers);
   }
 };
 
@@ -115,10 +115,12 @@ struct Succession {
   AgentSet removed;
   /// The leavers would strand these, so they hand over and leave too.
   AgentSet taken_along{};
+  /// As in the Roster, unless an applicant of theirs is admitted.
+  std::vector<AgentId> bridges{};
 
   static auto fields(auto& self) {
     return std::tie(self.lost, self.applicants, self.agents, self.minority, self.unlisted,
-                    self.news, self.is_orderly, self.removed, self.taken_along);
+                    self.news, self.is_orderly, self.removed, self.taken_along, self.bridges);
   }
 };
 
@@ -152,7 +154,7 @@ struct Roster {
   /// The generation before, and each member's shown rank in it or `newcomer`.
   std::uint64_t previous_id = 0;
   std::vector<Rank> previous_ranks;
-  /// Those that have members, or applicants that an interim keeps waiting.
+  /// Those that have members, or applicants that an interim keeps waiting, and the `bridges`.
   std::vector<AgentAddress> agents;
   std::optional<Interim> interim;
   /// Since the last progress. One that is orderly, only names more of the lost, or only drops
@@ -172,6 +174,8 @@ struct Roster {
   Probation probation{};
   /// Some process had a Checkpoints at this regroup or an earlier one.
   bool has_had_checkpoints = false;
+  /// Agents without members or a vote, which stay as thirds for paths that no member can bridge.
+  std::vector<AgentId> bridges{};
 
   static constexpr Rank newcomer = -1;
 
@@ -207,7 +211,7 @@ struct Roster {
                     self.previous_id, self.previous_ranks, self.agents, self.interim,
                     self.fruitless_regroups, self.begins_with_hand_over, self.first_added_rank,
                     self.has_only_leavers, self.begins_with_catch_up, self.late_abort,
-                    self.lacks_quorum, self.probation, self.has_had_checkpoints);
+                    self.lacks_quorum, self.probation, self.has_had_checkpoints, self.bridges);
   }
 };
 

@@ -91,7 +91,33 @@ class Fence(CaseTest):
         self.assertEqual(self.contents(), left)
         self.assertEqual(self.phases(0), ["restored 10"])
 
-    def test_nor_can_its_survivors_put_back_what_they_hold(self):
+    def test_one_that_has_ended_without_a_commit_has_overtaken_nobody(self):
+        for variables in [{}, {"LOSE_ONE": "1"}]:
+            shutil.rmtree(self.directory, ignore_errors=True)
+            (self.folder / "release").unlink(missing_ok=True)
+            with self.held_job(2, 5, "WAIT_IN_PHASE_3", **variables) as later:
+                self.assertEqual(self.phases(0), ["restored 3"])
+            self.assertEqual(later[-1], "committed 5", later)
+            self.assertEqual(self.phases(0), ["restored 5"])
+
+    def assert_gives_way_to_a_live_job(self, where):
+        release = self.folder / "release-second"
+        with contextlib.ExitStack() as stack:
+            with self.held_job(1, 4, where) as later:
+                second = stack.enter_context(started(command(1, "phases", self.directory, 4),
+                                                     {"WAIT_IN_PHASE_3": str(release)}))
+                self.assertIn("waiting\n", second.stdout)
+                left = self.contents()
+            self.assert_all_fail(later, 1, "aborted: .*taken over by another job")
+            self.assertEqual(self.contents(), left)
+            release.touch()
+            self.assertIn("committed 4\n", second.stdout)
+            finish(second)
+
+    def test_but_one_that_is_still_there_has(self):
+        self.assert_gives_way_to_a_live_job("WAIT_IN_PHASE_3")
+
+    def test_the_survivors_of_an_overtaken_job_do_not_put_back_what_they_hold(self):
         with self.held_job(2, 4, "WAIT_IN_PHASE_3", LOSE_ONE="1") as later:
             self.assertEqual(self.phases(10)[-1], "committed 10")
             left = self.contents()
@@ -136,10 +162,7 @@ class Fence(CaseTest):
 
     def test_a_commit_that_a_restore_has_ruled_out_is_never_published(self):
         self.phases(3)
-        with self.held_job(1, 4, "WAIT_TO_PUBLISH") as later:
-            self.assertEqual(self.phases(0), ["restored 3"])
-        self.assert_all_fail(later, 1, "aborted: .*taken over by another job")
-        self.assertEqual(self.phases(0), ["restored 3"])
+        self.assert_gives_way_to_a_live_job("WAIT_TO_PUBLISH")
 
     def test_another_program_does_not_stop_the_job(self):
         with self.held_job(1, 4, "WAIT_IN_PHASE_3") as later:
@@ -513,7 +536,21 @@ class EarlierJobs(CaseTest):
         self.assert_refused("has 0.*only for a Checkpoints with a name", 2, RELAY_RESUME="1")
         self.assertEqual(self.stages(2, "a", "b", "c", RELAY_RESUME="4"),
                          ["restored 2", "restored 2", "restored 0"])
-        self.assertEqual(self.stages(2, "d", RELAY_RESUME="6"), ["restored 0"])
+        self.assertEqual(self.stages(2, "d", "c", RELAY_RESUME="6"), ["restored 0", "restored 2"])
+        self.assertEqual(self.stages(2, "a", "e", how="in-turn", RELAY_RESUME="8"),
+                         ["restored 2", "restored 0"])
+
+    def test_but_only_for_a_job_that_has_one_of_their_names(self):
+        self.stages(3, "sample-7")
+        (self.directory / "commit-of-sample-7.tar").touch()
+        self.assert_refused("no commit of the name Sample-7, only commit-of-sample-7. Check", 4,
+                            "Sample-7", RELAY_RESUME="3")
+
+    def test_any_does_not_pass_over_a_commit_that_only_lacks_the_name(self):
+        self.stages(3)
+        self.assert_refused("without a name.*subfolder", 4, "a", RELAY_RESUME="any")
+        self.assertEqual(self.stages(4, "a:.", RELAY_RESUME="any"), ["restored 3"])
+        self.assertEqual(self.stages(1, "b", RELAY_RESUME="any"), ["restored 0"])
 
     def test_any_takes_what_is_there_and_needs_a_name(self):
         self.assertEqual(self.stages(1, "a", RELAY_RESUME="any"), ["restored 0"])
@@ -621,6 +658,12 @@ class LaterContainers(CaseTest):
         self.until(4)
         self.assertEqual(self.until(5, 2, "first-only"), [])
         self.assertEqual(self.until(6, 4), [f"sum {self.LISTED + 30}"])
+
+    def test_a_job_that_resumes_may_give_one_a_name_but_no_other_after_that(self):
+        self.until(4)
+        self.assertEqual(self.until(5, 2, "named-first"), [f"sum {self.LISTED + 30}"])
+        self.assert_all_fail(self.until(6, 2, "named-second"), 2, "misuse: .*another name")
+        self.assertEqual(self.until(6, 2, "named-first"), [f"sum {self.LISTED + 60}"])
 
     def test_another_container_in_the_place_of_one_is_refused(self):
         self.until(3)
