@@ -14,9 +14,12 @@ A program that opens a plugin, calls it and closes it in each phase left the loa
 **Names.** A library that is still open at the join goes by its file name, since it may be linked. One that was closed by then goes by its path, as any later plugin does.
 Otherwise ranks that each probe `samples/N/kernel.so` before the join would have been refused. A checksum is now tied to the file's time, since a library that is built again can return with its old inode and address.
 
-**Cost.** One walk over the loaded objects for each `dlclose` that follows a load. Each path that was ever loaded stays in the reports. Ranks that load and close different builds from one path now need `--commands-differ`.
+**What failed.** The first version compared every closed library. A model that tested it compiled a `./kernel.so` for each task, which was refused, and lost a replacement where all compiled the same ones.
+So a closed library now counts only if its file is older than the program's start. One that the run has made is its data, and no part of its build.
 
-**What stays.** A library that `cffi` or a C extension closes in Python, or that a C program closes, before the next comparison.
+**Cost.** One walk over the loaded objects for each `dlclose` that follows a load. Each path that was ever loaded stays in the reports. Ranks that load and close different, older builds from one path now need `--commands-differ`.
+
+**What stays.** A closed library that was rebuilt while the process ran. One that `cffi` or a C extension closes in Python, or that a C program closes, before the next comparison.
 
 ## Ranks that each load `./settings.py`
 

@@ -1,8 +1,10 @@
 #include "bootstrap/late_files.hpp"
 
 #include <dlfcn.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+#include <ctime>
 #include <exception>
 #include <filesystem>
 #include <map>
@@ -108,11 +110,34 @@ void look_for_libraries() {
   known->loads_seen = loads;
 }
 
-void look_before_the_join() {
+/// By the clock that the kernel stamps files with.
+std::pair<time_t, long> time_of_files() {
+  timespec now{};
+  ::clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  return {now.tv_sec, now.tv_nsec};
+}
+
+const std::pair<time_t, long> start_of_the_program = time_of_files();
+
+/// Such a library is no part of the build: the program may compile one for each of its tasks.
+bool is_made_by_this_run(const Library& library) {
+  struct stat status {};
+  return ::stat(library.whole_path.c_str(), &status) != 0 ||
+         std::pair{status.st_ctim.tv_sec, status.st_ctim.tv_nsec} >= start_of_the_program;
+}
+
+void look_for_libraries_that_may_close() {
   std::uint64_t loads = registry()->loads_seen_early;
-  const std::vector<Library> libraries = own_libraries_if_changed(loads);
+  std::vector<Library> libraries = own_libraries_if_changed(loads);
+  std::erase_if(libraries, is_made_by_this_run);
   const LockedRegistry known;
-  for (const Library& library : libraries) known->seen_early[library.path] = library;
+  for (const Library& library : libraries) {
+    if (known->has_begun) {
+      known->note(library, /*is_linked=*/false);
+    } else {
+      known->seen_early[library.path] = library;
+    }
+  }
   known->loads_seen_early = loads;
 }
 
@@ -156,7 +181,7 @@ void name_library(const std::string& path, const std::string& name) {
 
 void note_open_libraries() noexcept {
   try {
-    if (!look_for_late_libraries()) look_before_the_join();
+    look_for_libraries_that_may_close();
   } catch (const std::exception&) {
     return;
   }

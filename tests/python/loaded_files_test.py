@@ -121,7 +121,7 @@ class BeforeTheJoin(LoadedFilesTest):
         self.check(LIBRARY + "weight()\nimport os\nos.chdir('/')\n", "libweight.so")
 
     def test_a_library_that_is_closed_again(self):
-        script = "import relay\n" + CLOSED_LIBRARY + "known = weight()\ndef weight(): return known\n"
+        script = f"import relay\n{CLOSED_LIBRARY}known = weight()\ndef weight(): return known\n"
         self.assert_only_the_same_pass(script + JOIN + CALM + COMMITS, "libweight.so")
         self.assert_only_the_same_pass("", "libweight.so", program=[CLOSER, "early"])
 
@@ -188,10 +188,20 @@ class AfterTheJoin(LoadedFilesTest):
         by_path = LAZY_MODULE.replace("sys.path.append(folder)", "").replace(
             'find_spec("model")', 'spec_from_file_location("model", folder + "/model.py")')
         own = ("import os, relay\nown = os.environ['RELAY_RANK'] + '/libweight.so'\n"
-               "os.renames('libweight.so', own)\nweight.__defaults__ = (own,)\nweight()\n")
+               "weight.__defaults__ = (own,)\nweight()\n")
+
+        def move_it_down(folder):
+            os.renames(folder / "libweight.so", folder / folder.name / "libweight.so")
+
         for script in (JOIN + by_path, CLOSED_LIBRARY + own + JOIN):
-            ran = self.launch(script + CALM + COMMITS, [1, 2])
+            ran = self.launch(script + CALM + COMMITS, [1, 2], prepare=move_it_down)
             self.assertEqual(ran.stdout, "3\n", ran.stderr)
+
+    def test_so_may_libraries_that_the_program_makes_and_closes(self):
+        makes = ("import relay, shutil\nshutil.copy('libweight.so', 'kernel.so')\n"
+                 "weight.__defaults__ = ('./kernel.so',)\nweight()\n")
+        ran = self.launch(CLOSED_LIBRARY + makes + JOIN + CALM + COMMITS, [1, 2])
+        self.assertEqual(ran.stdout, "3\n", ran.stderr)
 
     def test_files_of_one_name_may_differ_if_they_are_asked_for_by_their_paths(self):
         for load, file in [(BY_ITS_PATH, "model.py"), (LIBRARY, "libweight.so")]:
