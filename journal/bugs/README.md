@@ -67,7 +67,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [60](60-two-lists.md) | Survivors that went on together held different lists |
 | [61](61-one-way-firewall.md) | After a firewall closed ports in one direction, some were never told |
 | [62](62-minority-evicts.md) | A minority that came back evicted the majority |
-| [63](63-dropped-vote.md) | A host whose processes had died gave up its vote (a limit) |
+| [63](63-dropped-vote.md) | A host whose processes had died gave up its vote (open) |
 | [64](64-cuts-taken-for-a-deaf-link.md) | Cuts within the timeout were taken for a deaf link |
 | [65](65-many-agents.md) | Among hundreds of agents a crash is told late (fixed at 512, partly at 1,000) (open) |
 | [66](66-slow-agent.md) | One slow or paused agent held back the news of a cut |
@@ -199,7 +199,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [281](281-woken-end-of-a-dead-link.md) | The woken end of a dead link held back the news |
 | [282](282-voter-without-ledgers.md) | In an interim, one process got `done` and another `failed` |
 | [290](290-launcher-busy-with-strangers.md) | A launcher that was short of time left two crashes out of the list |
-| [300](300-loop-inside-a-step.md) | A rank that is one program ahead joins the others' job (narrowed) (a limit) |
+| [300](300-loop-inside-a-step.md) | A rank that is one program ahead joins the others' job (narrowed) (open) |
 | [301](301-restore-from-an-image.md) | A checkpoint on squashfs or erofs could not be restored |
 | [302](302-failure-of-the-last-start.md) | A rank's next program was told of the last one's failed start |
 | [303](303-notes-of-an-earlier-launch.md) | What a dead launch had left refused later ones |
@@ -423,7 +423,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1104](1104-no-wait-for-the-starved.md) | A regroup did not always wait for the replacement of a starved process |
 | [1105](1105-twins-of-a-rank.md) | Two living processes of one rank were not named |
 | [1106](1106-late-kill-fails-the-job.md) | A kill after the last epoch fails a finished job (open) |
-| [1107](1107-inner-recovery-resets-the-limit.md) | An inner `run_with_recovery` lets a job regroup for ever (open) |
+| [1107](1107-inner-recovery-resets-the-limit.md) | An inner `run_with_recovery` lets a job regroup for ever |
 | [1120](1120-given-up-epoch-holds-the-others.md) | A script that gave up an epoch held the others in it |
 | [1121](1121-abort-waits-for-another-thread.md) | Python's abort() waited for another thread |
 | [1122](1122-unused-spare-prints-a-traceback.md) | An unused Python spare printed a traceback |
@@ -457,7 +457,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1342](1342-pace-of-the-wrong-thread.md) | A host's pace is judged by the wrong threads (open) |
 | [1300](1300-starved-majority-aborts.md) | A job was aborted if most of its processes lacked memory or descriptors |
 | [1301](1301-sigterm-trusts-untried-heirs.md) | Hosts with notice left the job to heirs that could not restore |
-| [1302](1302-newcomers-end-a-job-without-checkpoints.md) | New hosts could outvote a job that has no `Checkpoints` (a limit) |
+| [1302](1302-newcomers-end-a-job-without-checkpoints.md) | New hosts could outvote a job that has no `Checkpoints` (open) |
 | [1303](1303-leave-trusts-untried-heirs.md) | Leavers hand the state to newcomers that may not fit (open) |
 | [1420](1420-dropped-process-gets-no-advice.md) | A process that was dropped for a shortage did not say what to do |
 | [1421](1421-pipeline-passes-for-a-circle.md) | A pipeline of three mailboxes overflowed |
@@ -480,8 +480,8 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [1543](1543-one-batch-passes-a-walks-cap.md) | One batch passed the small cap of a walked container |
 | [1544](1544-slow-hop-passes-for-a-circle.md) | A hop that waited for a burst passed for a circle |
 | [1545](1545-times-in-a-list-wrap.md) | Python's collectives altered a list of times in different units |
-| [1546](1546-two-precautions.md) | Large calls in two mailboxes at once can overflow without a circle (open) |
-| [1547](1547-many-handlers-overflow-in-a-pause.md) | A pause overflows a later mailbox to which several handlers send (open) |
+| [1546](1546-two-precautions.md) | Large calls in two mailboxes at once can overflow without a circle |
+| [1547](1547-many-handlers-overflow-in-a-pause.md) | A pause overflows a later mailbox to which several handlers send |
 | [1600](1600-losses-put-off-the-pause-limit.md) | A little packet loss keeps the pause limit from striking (open) |
 | [1503](1503-drain-behind-a-dead-path.md) | The drain of one end of a dead path costs both ends |
 | [1562](1562-first-hosts-all-return-at-once.md) | If all of a job's first hosts return at once, they don't find it |
@@ -500,7 +500,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2201](2201-the-only-bridge-is-drained.md) | The only bridge between the other hosts leaves |
 | [2203](2203-late-sigterm-ends-with-143.md) | A SIGTERM just before the job's end gives the exit code 143 |
 | [2205](2205-a-drain-counts-as-a-regroup.md) | A drain counts as a regroup |
-| [2302](2302-a-starved-lone-process-is-not-replaced.md) | A host's only process is not replaced after a lack of memory (open) |
+| [2302](2302-a-starved-lone-process-is-not-replaced.md) | A host's only process is not replaced after a lack of memory |
 | [2400](2400-drain-at-the-last-commit.md) | A drain at the last commit drops that host's keys |
 | [2401](2401-drain-without-room.md) | A drain goes ahead although nobody has room |
 | [2402](2402-refused-drain-costs-heirs.md) | A drain that is refused kills the hosts that were to stay |
@@ -572,37 +572,58 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2572](2572-a-captured-total-is-short.md) | A total that slices keep in a captured variable is short after a loss |
 | [2573](2573-python-slices-values-are-dropped.md) | What Python's slices write to the values is left out of the commit |
 | [2574](2574-padding-in-a-manifest.md) | Padding in a manifest made equal states differ |
-| [2600](2600-few-descriptors-hang-the-job.md) | A process with few descriptors left hangs the job after a regroup (open) |
-| [2601](2601-many-slices-crawl.md) | A phase of millions of slices crawls once one process lags (open) |
-| [2603](2603-notice-fails-the-last-collective.md) | A notice fails a collective that follows `run_with_recovery` (open) |
-| [2604](2604-pause-overflows-an-iterated-map.md) | A pause overflows an iterated map that gets messages (open) |
-| [2609](2609-erasure-passes-the-pause-limit.md) | The pause limit drops an owner of many lists (open) |
-| [2610](2610-clearing-up-passes-the-pause-limit.md) | The pause limit drops rank 0 while it removes an older commit (open) |
-| [2611](2611-backup-stops-reruns.md) | A supervised job does not start again from a backup of its commit (open) |
-| [2612](2612-full-disk-spends-the-name.md) | A full disk at the first start spends a supervised job's name (open) |
-| [2615](2615-old-checkpoint-must-be-writable.md) | `relay-kmer` refuses a read-only checkpoint of 08f545a7 (open) |
-| [2616](2616-archive-hides-commits.md) | A file named `commit-of-*` stops `relay inspect` and `Results` (open) |
-| [2617](2617-later-container-cannot-gain-a-name.md) | A job that resumes can't name a later container (open) |
-| [2618](2618-cpp-cannot-read-padded-keys.md) | C++ can't read what Python has committed with padding (open) |
-| [2619](2619-messages-pass-the-buffer-cap.md) | A map of messages holds far more than its `buffer_bytes` (open) |
-| [2620](2620-long-list-doubles.md) | A long list of wide elements takes twice its size (open) |
-| [2621](2621-restored-lists-keep-a-dead-copy.md) | Restored lists keep a dead copy of the part (open) |
-| [2622](2622-reading-a-part-takes-four-times-its-size.md) | Reading a changed part takes over four times its size (open) |
-| [2623](2623-changes-exceed-an-eighth.md) | Saved changes of a part of 1 to 8 MiB exceed an eighth (open) |
-| [2624](2624-count-ignores-the-directory.md) | `relay-kmer count` ignores the launcher's directory in silence (open) |
-| [2625](2625-endless-interval-commits-always.md) | The longest `commit_interval` commits after every slice (open) |
-| [2626](2626-refused-thread-is-not-replaced.md) | A script that is refused a thread is not replaced (open) |
-| [2627](2627-resume-any-overlooks-an-unnamed-commit.md) | With a new name, `--resume=any` starts afresh beside an unnamed commit (open) |
-| [2628](2628-resume-passes-a-mistyped-name.md) | `--resume=N` lets a job with a mistyped name start afresh (open) |
-| [2629](2629-inspect-misses-files.md) | `relay inspect` names only the first bad file of a part (open) |
+| [2600](2600-few-descriptors-hang-the-job.md) | A process with few descriptors left hangs the job after a regroup |
+| [2601](2601-many-slices-crawl.md) | A phase of millions of slices crawls once one process lags |
+| [2603](2603-notice-fails-the-last-collective.md) | A notice fails a collective that follows `run_with_recovery` |
+| [2604](2604-pause-overflows-an-iterated-map.md) | A pause overflows an iterated map that gets messages |
+| [2609](2609-erasure-passes-the-pause-limit.md) | The pause limit drops an owner of many lists |
+| [2610](2610-clearing-up-passes-the-pause-limit.md) | The pause limit drops rank 0 while it removes an older commit |
+| [2611](2611-backup-stops-reruns.md) | A supervised job does not start again from a backup of its commit |
+| [2612](2612-full-disk-spends-the-name.md) | A full disk at the first start spends a supervised job's name |
+| [2615](2615-old-checkpoint-must-be-writable.md) | `relay-kmer` refuses a read-only checkpoint of 08f545a7 |
+| [2616](2616-archive-hides-commits.md) | A file named `commit-of-*` stops `relay inspect` and `Results` |
+| [2617](2617-later-container-cannot-gain-a-name.md) | A job that resumes can't name a later container |
+| [2618](2618-cpp-cannot-read-padded-keys.md) | C++ can't read what Python has committed with padding |
+| [2619](2619-messages-pass-the-buffer-cap.md) | A map of messages holds far more than its `buffer_bytes` |
+| [2620](2620-long-list-doubles.md) | A long list of wide elements takes twice its size |
+| [2621](2621-restored-lists-keep-a-dead-copy.md) | Restored lists keep a dead copy of the part |
+| [2622](2622-reading-a-part-takes-four-times-its-size.md) | Reading a changed part takes over four times its size |
+| [2623](2623-changes-exceed-an-eighth.md) | Saved changes of a part of 1 to 8 MiB exceed an eighth |
+| [2624](2624-count-ignores-the-directory.md) | `relay-kmer count` ignores the launcher's directory in silence |
+| [2625](2625-endless-interval-commits-always.md) | The longest `commit_interval` commits after every slice |
+| [2626](2626-refused-thread-is-not-replaced.md) | A script that is refused a thread is not replaced |
+| [2627](2627-resume-any-overlooks-an-unnamed-commit.md) | With a new name, `--resume=any` starts afresh beside an unnamed commit |
+| [2628](2628-resume-passes-a-mistyped-name.md) | `--resume=N` lets a job with a mistyped name start afresh |
+| [2629](2629-inspect-misses-files.md) | `relay inspect` names only the first bad file of a part |
 | [2630](2630-argument-comes-from-a-later-state.md) | A retry computes a call's arguments from what the call has changed (open) |
 | [2631](2631-value-changed-after-a-call-is-lost.md) | A value that is changed after a call is lost in a loop over `phase()` (open) |
-| [2632](2632-crash-at-the-only-bridge.md) | A crash at the only bridge parts the other hosts (open) |
-| [2633](2633-bridge-of-a-fresh-cut-is-evicted.md) | The only bridge is removed just after the paths have died (open) |
-| [2634](2634-aborted-program-takes-the-directory.md) | A run that only restores takes the directory from a running job (open) |
-| [2636](2636-change-before-the-first-run-is-repeated.md) | A retry repeats a change between the restore and the first plain phase (open) |
+| [2632](2632-crash-at-the-only-bridge.md) | A crash at the only bridge parts the other hosts |
+| [2633](2633-bridge-of-a-fresh-cut-is-evicted.md) | The only bridge is removed just after the paths have died |
+| [2634](2634-aborted-program-takes-the-directory.md) | A run that only restores takes the directory from a running job |
+| [2636](2636-change-before-the-first-run-is-repeated.md) | A retry repeats a change between the restore and the first plain phase |
 | [2637](2637-replacement-mixes-phases.md) | A replacement still adds its first phase to the others' later one (open) |
 | [2638](2638-early-update-turns-the-undo-off.md) | A retry repeats a change between two plain loops (open) |
-| [2640](2640-restore-moves-the-keys-of-other-updates.md) | A restore moves the keys of another `Updates` (open) |
-| [2641](2641-replacement-that-knows-its-place.md) | A replacement that finds its own place is turned away (open) |
-| [2642](2642-leavers-with-an-earlier-end.md) | Processes that give `run` different ends are refused (open) |
+| [2640](2640-restore-moves-the-keys-of-other-updates.md) | A restore moves the keys of another `Updates` |
+| [2641](2641-replacement-that-knows-its-place.md) | A replacement that finds its own place is turned away |
+| [2642](2642-leavers-with-an-earlier-end.md) | Processes that give `run` different ends are refused |
+| [2710](2710-witness-stays-in-a-later-container.md) | The witness's updates stayed in a container of a later stage |
+| [2711](2711-witness-waits-for-a-dropped-question.md) | A witness slice waited for ever for the answer to a question that was dropped |
+| [2712](2712-carriers-hold-a-whole-old-part.md) | A larger job could not go on from half a phase |
+| [2713](2713-drain-ignores-the-heirs-tables.md) | A drain went ahead although the heirs had room only for the packed shards |
+| [2714](2714-no-retries-no-newcomers.md) | With `--max-regroups 0`, no host was admitted |
+| [2715](2715-commit-of-slices-ends-a-tight-job.md) | After a loss, a commit of slices ended a job that had the memory of the manual |
+| [2740](2740-rerun-takes-over-after-leave.md) | A rerun took over a running job that node rank 0 had left |
+| [2741](2741-small-faults-of-the-launcher.md) | Five small faults of the launcher |
+| [2745](2745-joint-drain-loses-the-bridge-first.md) | A bridge that was drained with the hosts behind it left first |
+| [2746](2746-healed-paths-stay-dead.md) | A path that had healed still counted as dead |
+| [2747](2747-the-many-are-named-for-the-few.md) | The healthy ends of bad hosts' paths were named one by one |
+| [2748](2748-chosen-end-ignores-earlier-losses.md) | The choice of a dead path's end ignored the losses of earlier generations |
+| [2749](2749-more-removals-of-bridges.md) | Three more removals took the only bridge, and one removal did not last |
+| [2782](2782-a-destructor-allocates.md) | One refused allocation ended a process by `std::terminate` |
+| [2783](2783-background-traffic-fills-a-slow-link.md) | Relay's probes, retries and calls fill a slow host's link |
+| [2821](2821-read-after-a-walk-moves-entries.md) | The first read after a walk can move entries under a pointer (open) |
+| [2822](2822-commit-drops-answers-of-another-updates.md) | A commit dropped the answers of another `Updates`' gather |
+| [2823](2823-packed-lists-keep-dead-runs.md) | Packed lists held over twice their `memory_bytes()` |
+| [2824](2824-rewritten-array-passes-the-table.md) | A rewritten array peaked above the table of a commit's memory |
+| [2825](2825-container-local-to-a-slice.md) | A container that was local to a slice gave "destroyed a conveyor" |
+| [2826](2826-calls-that-slow-with-the-table.md) | Calls that slowed as the table grew |
