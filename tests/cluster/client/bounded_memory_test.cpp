@@ -83,7 +83,7 @@ TEST_F(BeyondTheCap, OneCallMaySendAnyAmountInOrderAndWithinTheBound) {
   const std::size_t heap_before = heap_bytes();
   Word handled = 0;
   Word late = 0;
-  Post sink{updates, [&](Word item, Rank /*from*/) { late += item != handled++; }, capped};
+  Post sink{updates, [&](Word item, Rank /*from*/) { late += item != handled++ ? 1 : 0; }, capped};
   const auto fan_out = [&](Word /*item*/, Rank /*from*/) {
     for (Word item = 0; item < count; ++item) sink.send(next_rank(), item);
     EXPECT_GT(updates.backlog_bytes(), 8 * mebibyte);
@@ -259,7 +259,7 @@ TEST_F(BoundedMemory, ALongListOfWideElementsGrowsInPlace) {
   EXPECT_LT(peak_bytes(), before + count * sizeof(Wide) * 3 / 2);
   Word late = 0;
   Word index = 0;
-  for (const Wide& element : lists.local().list(1)) late += element[0] != index++;
+  for (const Wide& element : lists.local().list(1)) late += element[0] != index++ ? 1 : 0;
   EXPECT_EQ(index, count);
   EXPECT_EQ(late, 0);
 }
