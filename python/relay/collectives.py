@@ -72,8 +72,8 @@ class Collectives:
 
         # Each half has 32 bits to spare.
         flat = array.ravel()
-        halves = [(flat & _LOW_HALF).astype(np.int64), (flat >> 32).astype(np.int64), [wraps]]
-        sums, sign = combine(np.concatenate(halves), str(array.shape), operation)
+        halves = np.concatenate([flat & _LOW_HALF, flat >> 32]).astype(np.int64)
+        sums, sign = combine(np.append(halves, int(wraps)), str(array.shape), operation)
         low, high = np.split(sums[:-1], 2)
         low, high = low & _LOW_HALF, high + (low >> 32)
         facts = [sums[-1], ((high < -2**31) | (high >= 2**31)).any(), (high >> 32).any()]

@@ -1,7 +1,7 @@
 """Each example that can recover gives its calm answer through a kill, a drain and a rerun.
 
-A process of the second of three hosts stops at an allocation, and the fault comes then. STRIKES says
-at how many points of each run, which is one by default.
+A process of the second of three hosts stops at an allocation, and the fault comes then. STRIKES
+says at how many points of each run, which is one by default.
 """
 
 import contextlib
@@ -129,7 +129,8 @@ class ExampleTest(unittest.TestCase):
 
 class Fragments(ExampleTest):
     def write_fragments(self):
-        frame = (SOURCE / "tests/docs/faults/fragments.cpp").read_text()
+        frame = (SOURCE / "tests/docs/faults/fragments.cpp.in").read_text()
+        (self.folder / "fragments.cpp").write_text(frame)
         for header in (SOURCE / "include").rglob("*.hpp"):
             example = IN_A_HEADER.search(header.read_text().partition("#pragma once")[0])
             if example and "detail" not in header.parts and header.name not in CANNOT_RECOVER:
@@ -149,8 +150,7 @@ class Fragments(ExampleTest):
         flags = programs.run(["pkg-config", "--cflags", "--libs", "relay-reads", "relay-paths"],
                              {"PKG_CONFIG_PATH": str(libraries)}).stdout.split()
         subprocess.run(["g++", "-std=c++20", "-fopenmp", "-I.", "-o", "fragments",
-                        SOURCE / "tests/docs/faults/fragments.cpp", *flags],
-                       cwd=self.folder, check=True)
+                        "fragments.cpp", *flags], cwd=self.folder, check=True)
         for name in names:
             self.check(["env", "OMP_NUM_THREADS=2", "./fragments", name])
 
@@ -180,8 +180,8 @@ class Programs(ExampleTest):
                    r"counted \d+")
         [sample] = [block.text for block in Page(SOURCE / "docs/python.md").blocks()
                     if "relay.State(" in block.text]
-        (self.folder / "sample.py").write_text(
-            "import numpy as np, relay\njob = relay.Job.join()\n" + sample + AFTER_THE_PYTHON_SAMPLE)
+        before = "import numpy as np, relay\njob = relay.Job.join()\n"
+        (self.folder / "sample.py").write_text(before + sample + AFTER_THE_PYTHON_SAMPLE)
         self.check([*python, "sample.py"])
 
 

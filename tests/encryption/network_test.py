@@ -136,7 +136,7 @@ class Start(TappedHosts):
     def test_so_does_a_reset_at_either_end(self):
         self.boot_with_a_tap(2)
         self.gate.touch()
-        waits = f'echo placed; while [ ! -e {self.gate}.$RELAY_JOB_NAME ]; do sleep 0.01; done; "$@"'
+        waits = f'echo placed; until [ -e {self.gate}.$RELAY_JOB_NAME ]; do sleep 0.01; done; "$@"'
         for host, port in [(0, "sport"), (1, "dport")]:
             self.variables |= programs.new_job()
             self.launchers = [self.launch(each, None, "sh", "-c", waits, "-") for each in range(2)]

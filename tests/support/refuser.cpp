@@ -8,11 +8,9 @@
 #include <cstddef>
 #include <cstdint>
 
-// NOLINTBEGIN(bugprone-reserved-identifier): these are the C library's own.
-extern "C" void* __libc_malloc(std::size_t bytes);
-extern "C" void* __libc_calloc(std::size_t count, std::size_t bytes);
-extern "C" void* __libc_realloc(void* old, std::size_t bytes);
-// NOLINTEND(bugprone-reserved-identifier)
+extern "C" void* real_malloc(std::size_t bytes) __asm__("__libc_malloc");
+extern "C" void* real_calloc(std::size_t count, std::size_t bytes) __asm__("__libc_calloc");
+extern "C" void* real_realloc(void* old, std::size_t bytes) __asm__("__libc_realloc");
 
 namespace {
 
@@ -67,17 +65,17 @@ bool has_refused() {
 
 void* refusing_malloc(std::size_t bytes) __asm__("malloc");
 void* refusing_malloc(std::size_t bytes) {
-  return refuses(allocation, bytes) ? nullptr : __libc_malloc(bytes);
+  return refuses(allocation, bytes) ? nullptr : real_malloc(bytes);
 }
 
 void* refusing_calloc(std::size_t count, std::size_t bytes) __asm__("calloc");
 void* refusing_calloc(std::size_t count, std::size_t bytes) {
-  return refuses(allocation, count * bytes) ? nullptr : __libc_calloc(count, bytes);
+  return refuses(allocation, count * bytes) ? nullptr : real_calloc(count, bytes);
 }
 
 void* refusing_realloc(void* old, std::size_t bytes) __asm__("realloc");
 void* refusing_realloc(void* old, std::size_t bytes) {
-  return bytes > 0 && refuses(allocation, bytes) ? nullptr : __libc_realloc(old, bytes);
+  return bytes > 0 && refuses(allocation, bytes) ? nullptr : real_realloc(old, bytes);
 }
 
 REFUSE_IF(pthread_create, refuses(thread), EAGAIN)

@@ -11,7 +11,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-extern "C" void* __libc_malloc(std::size_t bytes);  // NOLINT(bugprone-reserved-identifier)
+extern "C" void* real_malloc(std::size_t bytes) __asm__("__libc_malloc");
 
 namespace {
 
@@ -20,7 +20,8 @@ std::atomic<long> allocations = 0;
 long fatal_allocation = 0;
 
 [[gnu::constructor]] void begin() {
-  if (const char* const text = std::getenv("STRIKE_AT")) fatal_allocation = std::atol(text);
+  if (const char* const text = std::getenv("STRIKE_AT"))
+    fatal_allocation = std::strtol(text, nullptr, 10);
 }
 
 [[gnu::destructor]] void end() {
@@ -37,7 +38,7 @@ void* counting_malloc(std::size_t bytes) {
     ::dprintf(STDERR_FILENO, "struck %d\n", ::getpid());
     (void)std::raise(SIGSTOP);
   }
-  return __libc_malloc(bytes);
+  return real_malloc(bytes);
 }
 
 int noting_pthread_create(void*, void*, void*, void*) __asm__("pthread_create");
