@@ -210,7 +210,7 @@ Delivery deliver(Crew& crew, const OwnNodes& nodes, const Stretches& stretches,
         __builtin_prefetch(&nodes.ids[stretches.entries[ahead] / 2]);
       epoch.send(home, {nodes.ids[entries[at] / 2],
                         place.position + (place.is_flipped ? entries.size() - 1 - at : at),
-                        entries[at] % 2 == (place.is_flipped ? front : back)});
+                        (entries[at] ^ (place.is_flipped ? 1U : 0U)) % 2 == back});
     }
   }
   epoch.finish();
