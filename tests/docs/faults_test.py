@@ -101,7 +101,11 @@ class ExampleTest(unittest.TestCase):
                 return self.ends_well(launchers, log, but_for=1)
             if fault == "drain":
                 launchers[1].terminate()
-                os.kill(process, signal.SIGCONT)
+                # The launcher passes the signal on to a program that has nothing to hand over.
+                programs.wait_until(lambda: "notice" in log.read_text()
+                                    or not programs.is_alive(process), "it has heard")
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(process, signal.SIGCONT)
                 return self.ends_well(launchers, log, but_for=1)
         # The end of that block has killed all hosts. The second rerun follows a whole run.
         said = ""
