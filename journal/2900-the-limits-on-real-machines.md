@@ -49,3 +49,7 @@ In the failing row, the slow host sent 3,700 segments a second and opened 50 to 
 
 **So the job starts, verifies and outlives a kill, but a round takes four to six times what it does on 256 machines.** At 711d4c15 the median machine was 42% idle while it waited, and the slowest had 31% of its time stolen and none idle.
 The second kill came while all cores were full, 3 s into a round, and the first while most waited. We did not trace how much of its late news that explains. Row 65 stays.
+
+## 256 machines again, after the mends
+
+The question, written before the run: do the slower probes mend the failing row, and does a drain of 51 hosts still take one regroup, now that paths are tested first?
