@@ -31,3 +31,4 @@ An independent check also got a total of 4,666 for 4,000, by editing a module be
 
 **Narrowed once more.** [Every commit compares what has been loaded](../2530-every-commit-compares-files.md).
 [So it does a library that was closed again](../2860-a-closed-library-is-seen.md), and a module of `LazyLoader` goes by its name, as `python.test_loaded_files` shows. That entry also shows why the system's files can't be compared.
+One that was written while the program ran is still missed, as `known_bugs.1303-closed_plugin_is_not_compared` shows.

@@ -9,7 +9,7 @@
 | By reading: each slice of BAM parsed the whole header | It opened the file as the first does | Only the first reads the header |
 | FASTQ that is wrapped at one letter was refused | Its qualities can pass for three records | `ReadSlices` makes such a file one slice |
 
-**What is left.** `relay-kmer` still refuses that last file, and says to unwrap it. Its shares are chosen before it reads, and it has no second pass.
+**What is left.** `relay-kmer` [still refuses that last file](2869-kmer-refuses-fastq-of-one-letter-lines.md).
 
 **Cost.** The files are indexed twice if one must stay whole. Later slices of BAM don't check a record's reference number, which the reads don't use.
 
