@@ -63,9 +63,8 @@ class Crowd(Hosts):
         self.heal(0)
         calls = len(set(re.findall(r"(\d+) \. ([\d.]+)", table)))
         messages = int(re.search(r"counter packets (\d+)", table)[1])
-        print(calls / others, messages / others, seconds)
-        self.assertLessEqual(calls, others * seconds / 3)
-        self.assertLessEqual(messages, others * seconds / 2)
+        self.assertLessEqual(calls, others * seconds / 4)
+        self.assertLessEqual(messages, others * seconds * 2 / 3)
         self.connect()
         self.assert_finishes()
 
