@@ -37,6 +37,7 @@ These are single runs on a crowded machine. All but the first two rows have the 
 
 **The aim of 10 epochs was wrong.** It was the link's rate divided by the items, and 08f545a7 had never been run. What remains is the recovery from losses, since an epoch's burst overflows the queue.
 100 hosts with one at 500 kbit/s from the start now have their first epoch after 20 s, and then one every 6.5 s.
+Among 1,000 nodes on 500 real machines, one that waited went from 13,000 segments a second to 6,400, as its tunnel counts them. By calculation the rest is its two agents' probes.
 
 ## What failed
 

@@ -53,7 +53,8 @@ class Crowd(Hosts):
         others, cut_s = 17, 22
         self.boot(others + 1)
         self.join(timeout_s=30)
-        self.on(0, 'nft add set ip faults calls "{ type inet_service . ipv4_addr; flags dynamic; }"')
+        self.on(0, 'nft add set ip faults calls '
+                   '"{ type inet_service . ipv4_addr; flags dynamic; }"')
         self.drop(0, "tcp flags == syn", '"add @calls { tcp sport . ip saddr }"')
         self.drop(0, '"tcp flags & psh == psh"', "counter")
         self.drop(0, "ip saddr 10.83.0.0/24")

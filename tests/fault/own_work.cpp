@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <chrono>
 #include <csignal>
 #include <cstdio>
@@ -30,7 +31,7 @@ thread_local int slow_syncs = 0;
 void dawdle(int& steps_left) {
   if (steps_left == 0) return;
   --steps_left;
-  if (way == "stopped" && steps_left == slow_steps / 2) std::raise(SIGSTOP);
+  if (way == "stopped" && steps_left == slow_steps / 2) static_cast<void>(std::raise(SIGSTOP));
   std::this_thread::sleep_for(slow_step);
 }
 
@@ -86,7 +87,7 @@ Status call_back(relay::Job& job) {
   relay::Mailbox<int> batches{
       updates, [](relay::Arrivals<int>) { spin(); }, {.conveyor = {.label = 1}}};
   relay::ByteMailbox bytes{updates, 8, [](auto, relay::Rank) { spin(); }};
-  const std::byte item[8]{};
+  const std::array<std::byte, 8> item{};
   if (job.rank() == 0) {
     if (way == "operation") array.update(1, 1);
     if (way == "handler") single.send(1, 0);

@@ -61,7 +61,7 @@ relay::Status count(relay::Job& job, relay::Checkpoints& checkpoints, relay::Ran
   relay::Array<long> total{updates, 1, {.conveyor = {.label = 1}}};
   relay::State state{checkpoints, updates};
   const relay::Status status = state.run(phases, [&](std::uint64_t phase) {
-    if (first_rank == killed && phase == 1) std::raise(SIGKILL);
+    if (first_rank == killed && phase == 1) static_cast<void>(std::raise(SIGKILL));
     for (std::uint64_t add = job.rank(); add < adds; add += job.size()) {
       counts.add(add % 16, 1);
       total.add(0, 1);
@@ -69,7 +69,7 @@ relay::Status count(relay::Job& job, relay::Checkpoints& checkpoints, relay::Ran
   });
   if (status == relay::Status::done && total.owner(0) == job.rank())
     std::printf("total %ld\n", total.local().values().front());
-  std::fflush(stdout);
+  static_cast<void>(std::fflush(stdout));
   return status == relay::Status::done ? updates.finish() : status;
 }
 
@@ -136,7 +136,7 @@ int main(int /*argc*/, char** argv) {
   scarce = argv[1];
   refused_one = std::stol(argv[3]);
   std::set_terminate([] {
-    std::fputs("TERMINATED\n", stderr);
+    static_cast<void>(std::fputs("TERMINATED\n", stderr));
     std::abort();
   });
   relay::Job job = relay::Job::join();

@@ -20,8 +20,8 @@ EVERY = "EVERY" in os.environ
 
 
 def run_job(resource, victim, place):
-    return run([*launcher(RANKS, 3), "--no-pin", program("fault-refusals"), resource, victim, place],
-               timeout_s=PATIENCE_S)
+    client = [program("fault-refusals"), resource, victim, place]
+    return run([*launcher(RANKS, 3), "--no-pin", *client], timeout_s=PATIENCE_S)
 
 
 def complaint(resource, victim, place):
