@@ -46,3 +46,6 @@ Among 1,000 nodes on 500 real machines, one that waited went from 13,000 segment
 - **A split of 128 hosts on two cores** is still told late when other work crowds those cores. Each agent then gets a step every 2 to 4 s, and the answers of thirds come too late to count.
   At a load of 300 on 32 threads nobody was told within 50 s, and with 08f545a7 only 20 of the 128. On four cores it took 37 to 44 s. On 256 real machines it takes 30 to 33 s.
   Half of the agents' messages were questions about presence, which every busy agent put to every other, and most of the rest were questions to thirds that had answered late.
+  Both are now bounded. A slower pace for large rounds of the search was undone, since it put off the verdict. The figures above were taken with it.
+- **At a round trip of 6 s, a reset link still takes 51 s to move again** (one run). That is about eight round trips: TCP's handshake, Relay's, the test of a full packet, the Hello and the resumption. Fewer need another handshake.
+  With one bridge among 24 hosts, a new conveyor took 5 s just after the paths died, and 1.3 s later on.
