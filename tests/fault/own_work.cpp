@@ -1,5 +1,6 @@
 // Under a pause limit, rank 1 spends long in Relay's code or for ever in its own, in the way that
 // the argument names. Rank 0 waits for it and prints the outcome. For own_work_test.py.
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -27,6 +28,8 @@ std::string_view way;
 /// So many more calls of the allocator, or syncs, are slow in this thread.
 thread_local int slow_allocations = 0;
 thread_local int slow_syncs = 0;
+/// These together take over five limits.
+thread_local int slow_removals = 0;
 
 void dawdle(int& steps_left) {
   if (steps_left == 0) return;
@@ -74,6 +77,14 @@ Status commit(relay::Job& job, const std::string& directory) {
         [](std::uint64_t /*slice*/, const relay::Rank& rank) { rank == 1 ? spin() : void(); },
         job.rank());
   }
+  if (way == "removal-from-disk") {
+    const Status status = state.run(2, [&](std::uint64_t phase) {
+      array.add(job.rank(), 1);
+      if (job.rank() == 0 && phase == 1) slow_removals = 3;
+    });
+    if (slow_removals > 0) job.abort("too few files were removed");
+    return status == Status::done ? updates.finish() : status;
+  }
   return state.run(1, [&](std::uint64_t /*phase*/) {
     array.add(job.rank(), 1);
     if (job.rank() == 1) slow_syncs = 1;
@@ -116,6 +127,24 @@ extern "C" int fsync(int descriptor) {  // NOLINT(*-inconsistent-declaration-par
     std::this_thread::sleep_for(way == "dead-disk" ? 1h : slow_steps * slow_step);
   return static_cast<int>(::syscall(SYS_fsync, descriptor));
 }
+
+// NOLINTBEGIN(*-inconsistent-declaration-parameter-name)
+extern "C" int unlinkat(int folder, const char* path, int flags) noexcept {
+  if (slow_removals > 0) {
+    --slow_removals;
+    std::this_thread::sleep_for(4500ms);
+  }
+  return static_cast<int>(::syscall(SYS_unlinkat, folder, path, flags));
+}
+
+extern "C" int unlink(const char* path) noexcept {
+  return unlinkat(AT_FDCWD, path, 0);
+}
+
+extern "C" int remove(const char* path) noexcept {
+  return unlink(path) == 0 ? 0 : unlinkat(AT_FDCWD, path, AT_REMOVEDIR);
+}
+// NOLINTEND(*-inconsistent-declaration-parameter-name)
 
 int main(int /*argc*/, char** argv) {
   way = argv[1];

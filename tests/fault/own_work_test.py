@@ -18,7 +18,7 @@ class PauseLimit(unittest.TestCase):
                 job.kill()
 
     def test_long_work_on_a_table_or_a_disk_is_no_pause(self):
-        self.expect("^done$", "erase", "clear", "slow-disk")
+        self.expect("^done$", "erase", "clear", "slow-disk", "removal-from-disk")
 
     def test_a_stop_in_that_work_is_a_pause_and_so_is_a_dead_disk(self):
         self.expect("rank 1 .*pause limit", "stopped", "dead-disk")
