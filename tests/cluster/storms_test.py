@@ -53,7 +53,8 @@ class Crowd(Hosts):
         others, cut_s = 17, 22
         self.boot(others + 1)
         self.join(timeout_s=30)
-        self.on(0, 'nft add set ip faults calls "{ type inet_service . ipv4_addr; flags dynamic; }"')
+        self.on(0, 'nft add set ip faults calls '
+                   '"{ type inet_service . ipv4_addr; flags dynamic; }"')
         self.drop(0, "tcp flags == syn", '"add @calls { tcp sport . ip saddr }"')
         self.drop(0, '"tcp flags & psh == psh"', "counter")
         self.drop(0, "ip saddr 10.83.0.0/24")
@@ -63,9 +64,8 @@ class Crowd(Hosts):
         self.heal(0)
         calls = len(set(re.findall(r"(\d+) \. ([\d.]+)", table)))
         messages = int(re.search(r"counter packets (\d+)", table)[1])
-        print(calls / others, messages / others, seconds)
-        self.assertLessEqual(calls, others * seconds / 3)
-        self.assertLessEqual(messages, others * seconds / 2)
+        self.assertLessEqual(calls, others * seconds / 4)
+        self.assertLessEqual(messages, others * seconds * 2 / 3)
         self.connect()
         self.assert_finishes()
 

@@ -1,8 +1,10 @@
 // Under a pause limit, rank 1 spends long in Relay's code or for ever in its own, in the way that
 // the argument names. Rank 0 waits for it and prints the outcome. For own_work_test.py.
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <chrono>
 #include <csignal>
 #include <cstdio>
@@ -26,11 +28,13 @@ std::string_view way;
 /// So many more calls of the allocator, or syncs, are slow in this thread.
 thread_local int slow_allocations = 0;
 thread_local int slow_syncs = 0;
+/// These together take over five limits.
+thread_local int slow_removals = 0;
 
 void dawdle(int& steps_left) {
   if (steps_left == 0) return;
   --steps_left;
-  if (way == "stopped" && steps_left == slow_steps / 2) std::raise(SIGSTOP);
+  if (way == "stopped" && steps_left == slow_steps / 2) static_cast<void>(std::raise(SIGSTOP));
   std::this_thread::sleep_for(slow_step);
 }
 
@@ -73,6 +77,14 @@ Status commit(relay::Job& job, const std::string& directory) {
         [](std::uint64_t /*slice*/, const relay::Rank& rank) { rank == 1 ? spin() : void(); },
         job.rank());
   }
+  if (way == "removal-from-disk") {
+    const Status status = state.run(2, [&](std::uint64_t phase) {
+      array.add(job.rank(), 1);
+      if (job.rank() == 0 && phase == 1) slow_removals = 3;
+    });
+    if (slow_removals > 0) job.abort("too few files were removed");
+    return status == Status::done ? updates.finish() : status;
+  }
   return state.run(1, [&](std::uint64_t /*phase*/) {
     array.add(job.rank(), 1);
     if (job.rank() == 1) slow_syncs = 1;
@@ -86,7 +98,7 @@ Status call_back(relay::Job& job) {
   relay::Mailbox<int> batches{
       updates, [](relay::Arrivals<int>) { spin(); }, {.conveyor = {.label = 1}}};
   relay::ByteMailbox bytes{updates, 8, [](auto, relay::Rank) { spin(); }};
-  const std::byte item[8]{};
+  const std::array<std::byte, 8> item{};
   if (job.rank() == 0) {
     if (way == "operation") array.update(1, 1);
     if (way == "handler") single.send(1, 0);
@@ -115,6 +127,24 @@ extern "C" int fsync(int descriptor) {  // NOLINT(*-inconsistent-declaration-par
     std::this_thread::sleep_for(way == "dead-disk" ? 1h : slow_steps * slow_step);
   return static_cast<int>(::syscall(SYS_fsync, descriptor));
 }
+
+// NOLINTBEGIN(*-inconsistent-declaration-parameter-name)
+extern "C" int unlinkat(int folder, const char* path, int flags) noexcept {
+  if (slow_removals > 0) {
+    --slow_removals;
+    std::this_thread::sleep_for(4500ms);
+  }
+  return static_cast<int>(::syscall(SYS_unlinkat, folder, path, flags));
+}
+
+extern "C" int unlink(const char* path) noexcept {
+  return unlinkat(AT_FDCWD, path, 0);
+}
+
+extern "C" int remove(const char* path) noexcept {
+  return unlink(path) == 0 ? 0 : unlinkat(AT_FDCWD, path, AT_REMOVEDIR);
+}
+// NOLINTEND(*-inconsistent-declaration-parameter-name)
 
 int main(int /*argc*/, char** argv) {
   way = argv[1];
