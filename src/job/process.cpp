@@ -295,6 +295,8 @@ void Process::drop_out_as_a_stray(Generation& generation) {
       ProgramPlace::words_for_a_stray,
       ", and would mix earlier work with the job's. Have newcomers skip what precedes that call, "
       "as by a test of generation(), or run all phases in one call");
+  // Its loss does not count against the others' limit on regroups.
+  recovery_.flags().would_give_up = false;
   report_for_good(generation, {{Reason::lost, why}, why});
   if (!generation.is_starved) abort(generation, {Reason::misuse, why});
 }

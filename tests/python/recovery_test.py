@@ -52,7 +52,7 @@ class Newcomers(unittest.TestCase):
     def assert_gives(self, newcomers_skip, expected):
         for is_in_recovery in (True, False):
             outcome = run(count_after_earlier_work, is_in_recovery, newcomers_skip,
-                          processes=4, nodes=4, flags=["--restart"])
+                          processes=4, nodes=4, flags=["--restart", "--max-regroups", "1"])
             self.assertEqual((outcome.status, outcome.results.get(0)), (0, expected), outcome)
 
     def test_one_that_skips_to_the_jobs_call_takes_part(self):
