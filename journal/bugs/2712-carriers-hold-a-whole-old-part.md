@@ -6,6 +6,6 @@
 
 **Cause.** What a restore carries along unread went to one process for each old one.
 
-**Fix.** A piece that no changes follow is shared out shard by shard.
+**Fix.** A piece that no changes follow is shared out shard by shard. That can't be done with a chain, since a reader applies changes to the pieces of the same process. So a job of over twice the size deals out the start and the slices, and saves each whole. A chain of a later container that the program has yet to make still goes to one process.
 
-**Test.** `state.halves.SeesTheStart`, `test_a_larger_job_shares_out_what_it_carries_along`. **Cost:** none.
+**Test.** `state.halves.SeesTheStart`, `test_a_larger_job_shares_out_what_it_carries_along`. **Cost:** such a job deals the container out once more, and holds it twice until the phase ends.

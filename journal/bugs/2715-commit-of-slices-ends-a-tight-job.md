@@ -6,7 +6,7 @@
 
 **Cause.** After a restore the phase's start is cut for other owners. So the commit carries it along, and has the container whole beside it.
 
-**Fix.** A commit of slices only saves time, so a process that is refused its memory is no longer lost. The job regroups, and that phase commits only at its end.
+**Fix.** A commit of slices only saves time, so a process that is refused its memory is no longer lost. All free what they have of it, the job regroups, and that phase commits only at its end.
 
 The manual now gives the higher figure, since the old one can't be met. Changes can be told only against a start that is cut for the present owners, and slices overwrite it:
 

@@ -6,6 +6,7 @@
 #include "job/custody.hpp"
 #include "state/failing.hpp"
 #include "state/owners.hpp"
+#include "state/part_copy.hpp"
 
 namespace relay::state {
 
@@ -36,12 +37,24 @@ void Keeper::Committer::commit_phase(const CallRecord& call) {
 void Keeper::Committer::commit_slices(HalfDone half_done) {
   HeldCommit started = start(phases_, std::move(half_done));
   started.manifest.values = last_commit_->manifest.values;
+  const std::uint64_t serial = started.manifest.serial;
+  // The next attempt needs that room. After a loss, the commit may have been done for the lost.
+  const auto free_if_never_done = [&] {
+    if (saver_.last_sent() == serial || !await_failure(job_).lost.empty()) return;
+    store_.commits.erase(serial);
+    store_.spares.clear();
+  };
   try {
     complete(std::move(started));
+  } catch (const EpochFailed&) {
+    if (const auto failure = job_.failure(); failure && failure->reason == Reason::regrouping)
+      free_if_never_done();
+    throw;
   } catch (const std::bad_alloc&) {
     // It keeps the phase's start too, so it may need more than the phase's own commit.
     if (std::exchange(store_.phase_without_room, phases_) == phases_) throw;
     give_way(job_, "has no room to commit slices, so the phase commits only at its end");
+    free_if_never_done();
     throw EpochFailed{};
   }
   job_.note_commit();
@@ -120,6 +133,33 @@ void Keeper::Committer::carry(std::map<std::size_t, Handling> handlings,
   saver_.pieces().handle(std::move(handlings));
 }
 
+std::vector<CarriedPiece> Keeper::Committer::cut_anew(std::size_t container) {
+  const detail::KeptPart& part = *contents_.parts()[container];
+  const auto describe = [&](std::uint32_t is_of_slices) {
+    struct {
+      std::uint64_t plain_bytes;
+      Fingerprint contents;
+    } sums{part.plain_bytes(), fingerprint_of(part)};
+    exchange_.add_up_words(std::as_writable_bytes(std::span{&sums, 1}));
+    return Piece{.container = container,
+                 .plain_bytes = sums.plain_bytes,
+                 .contents = sums.contents,
+                 .is_of_slices = is_of_slices};
+  };
+  PartCopy start{part};
+  const Piece of_start = describe(0);
+  std::vector<bool> is_dealt(contents_.parts().size());
+  is_dealt[container] = true;
+  contents_.restored().deal(exchange_, store_, contents_.parts(), std::move(is_dealt),
+                            Stage::with_slices, *contents_.updates().partition_map());
+  CarriedPiece slices{describe(1), PartCopy{part}.take_shards()};
+  start.put_back(job_.rank(), job_.size());
+  std::vector<CarriedPiece> chain;
+  if (of_start.plain_bytes > 0) chain.push_back({of_start, std::move(start).take_shards()});
+  chain.push_back(std::move(slices));
+  return chain;
+}
+
 /// What the restore has not dealt out goes along as it is, and so does what that builds on.
 HeldCommit& Keeper::Committer::save_anew(HeldCommit started) {
   RestoredShards& restored = contents_.restored();
@@ -127,7 +167,16 @@ HeldCommit& Keeper::Committer::save_anew(HeldCommit started) {
     return contents_.parts()[piece.container] == &LaterContainers::stand_in() ||
            restored.has_slices_in(piece.container);
   };
-  carry({}, is_carried);
+  std::map<std::size_t, Handling> recut;
+  for (const std::size_t container : contents_.containers()) {
+    if (!restored.would_crowd_carriers(container, job_.size())) continue;
+    recut[container] = {.carried = cut_anew(container), .saves_part = false};
+  }
+  std::set<std::size_t> are_cut;
+  for (const auto& [container, handling] : recut) are_cut.insert(container);
+  carry(std::move(recut), [&](const Piece& piece) {
+    return is_carried(piece) && !are_cut.contains(piece.container);
+  });
   restored.keep_only(is_carried);
   return saver_.save(std::move(started), contents_.parts(), nullptr, [] {});
 }

@@ -62,6 +62,8 @@ class Keeper::Committer {
   std::map<std::size_t, Handling> plan_to_keep_start();
   /// Adds those of the RestoredShards to the handlings, and gives these to the PieceMaker.
   void carry(std::map<std::size_t, Handling> handlings, const RestoredShards::Filter& is_carried);
+  /// Some epochs. Its start and its slices as two whole pieces, for the present owners.
+  std::vector<CarriedPiece> cut_anew(std::size_t container);
   /// Saves, writes and confirms it.
   void complete(HeldCommit started);
   /// Frees every commit but that one, and the one of which it is a sequel.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "relay/base/rank.hpp"
@@ -16,6 +17,7 @@ class PartCopy {
 
   /// Replaces the part's contents. Its keys must have kept their owners.
   void put_back(Rank self, Rank ranks) const;
+  std::vector<detail::Bytes> take_shards() && { return std::move(shards_); }
 
  private:
   const detail::KeptPart* part_;

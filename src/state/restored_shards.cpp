@@ -25,6 +25,14 @@ bool RestoredShards::has_slices_in(std::size_t container) const {
   });
 }
 
+bool RestoredShards::would_crowd_carriers(std::size_t container, Rank ranks) const {
+  const auto has_changes = [&](const Piece& piece) {
+    return piece.container == container && piece.depth > 0;
+  };
+  return ranks > 2 * choice_.manifest.ranks && has_slices_in(container) &&
+         std::ranges::any_of(choice_.manifest.pieces, has_changes);
+}
+
 std::uint64_t RestoredShards::digest_of(std::size_t container) const {
   const std::vector<Piece>& pieces = choice_.manifest.pieces;
   const PieceRange chain = chain_of(pieces, container, Stage::start_of_phase);

@@ -23,6 +23,8 @@ class RestoredShards {
 
   /// Whether the commit has slices that have changed that container.
   bool has_slices_in(std::size_t container) const;
+  /// Whether it has slices and changes, which a few of so many would have to carry.
+  bool would_crowd_carriers(std::size_t container, Rank ranks) const;
   /// As in a Fingerprint, at the start of the phase.
   std::uint64_t digest_of(std::size_t container) const;
 

@@ -133,6 +133,7 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
     pack_again();
     throw;
   }
+  last_sent_ = serial;
   if (!dropped.empty()) free_older();
   pack_again();
   pieces_.seal(parts);

@@ -28,6 +28,8 @@ class Saver {
                    const std::function<void()>& free_older, bool is_leaving = false);
   /// Whether any process has said so in the last save().
   bool has_leavers() const { return has_leavers_; }
+  /// The serial of the last commit whose epoch was done.
+  std::uint64_t last_sent() const { return last_sent_; }
   /// Returns whether this process was to hold anything of the leavers'. They still have it.
   bool drop_shards_of_leavers(std::uint64_t serial);
 
@@ -58,6 +60,7 @@ class Saver {
   PieceMaker pieces_;
   bool has_made_parity_ = false;
   bool has_leavers_ = false;
+  std::uint64_t last_sent_ = 0;
   Bytes packed_;
 };
 

@@ -53,10 +53,17 @@ class SeesTheStart(HalfTest):
         self.assert_goes_on("between", 2 * SLICES + 1)
 
     def test_a_larger_job_shares_out_what_it_carries_along(self):
+        for story in ["spread all", "spread few"]:
+            flags = ["--checkpoint-dir", temporary_folder(self) / "saved"]
+            self.tell(story, processes=1, flags=flags, LOSSES=1)
+            self.assert_gives(story, 0, processes=8, flags=[*flags, "--resume"], RELAY_COPIES=0,
+                              most_made=SLICES - 10)
+
+    def test_and_outlives_losses_after_that(self):
         flags = ["--checkpoint-dir", temporary_folder(self) / "saved"]
-        self.tell("spread", processes=1, flags=flags, LOSSES=1)
-        self.assert_gives("spread", 0, processes=8, flags=[*flags, "--resume"], RELAY_COPIES=0,
-                          most_made=SLICES - 10)
+        self.tell("read few", processes=1, flags=flags, LOSSES=1)
+        self.assert_gives("read few", 40000 + 301 * SLICES, flags=[*flags, "--resume"], LOSSES=2,
+                          most_made=SLICES // 2)
 
     def test_the_longest_interval_commits_no_slice(self):
         self.assert_gives("salt same", 100, LOSSES=1, ENDLESS_INTERVAL=1)

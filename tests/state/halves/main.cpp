@@ -329,15 +329,19 @@ class Attempt {
   /// The result is how many processes hold over twice the mean after the restore.
   void spread() {
     relay::Array<Word> table{updates_, 1000 * keys};
+    table.local().fill([](Word index) { return index * index * 0x9e3779b97f4a7c15; });
     relay::State state{checkpoints_, updates_};
     require(state.restore());
     const Word held = checkpoints_.held_bytes();
     const Word mean = sum(held) / job_.size();
     const Word excess = sum(held > 2 * mean ? 1 : 0);
     resume(state, 0, [&](Word slice) {
-      for (Word key = 0; key < 1000 * keys; ++key) table.add(key, (key * slice + 1) * 0x9e3779b97f);
+      const Word touched = variant_ == "few" ? 1 : 1000 * keys;
+      for (Word key = 0; key < touched; ++key) table.add(key, (key * slice + 1) * 0x9e3779b97f);
     });
-    report(excess);
+    const bool is_right =
+        sum(job_.rank() == 0 ? *table.local().find(0) : 0) == slices * 0x9e3779b97f;
+    report(excess + (is_right ? 0 : 100));
   }
 
   /// Rank 1 is refused memory in each commit of slices. The result includes the job's size.
