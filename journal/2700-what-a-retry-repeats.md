@@ -1,10 +1,10 @@
 # What may a retry undo before a plain loop?
 
-This replaces the last paragraph of the design in [2402](2402-the-start-of-a-phase-is-kept.md).
+Little more than [2402](2402-the-start-of-a-phase-is-kept.md) has it. A wider rule was built, and taken out again.
 
 ## The problem
 
-A retry runs the code between the calls of a `State` again, on a commit that has its effects already. Undoing little gave wrong answers (bugs 2636 and 2638), and undoing all broke programs that set something anew in each attempt.
+A retry runs the code between the calls of a `State` again, on a commit that has its effects already. Undoing little gives wrong answers (bugs 2636 and 2638), and undoing all breaks programs that set something anew in each attempt.
 
 ## The options
 
@@ -13,27 +13,21 @@ A retry runs the code between the calls of a `State` again, on a commit that has
 | Refuse such changes in a calm run | A change under a test of `phase()` or of a value looks the same, and the manual asks for those |
 | Undo all | Tried in 2402. It put back a stride that each attempt sets to the job's size |
 | After a call that is skipped, give the values that it ended with | It makes `step /= 2` right. But code under a test of a value then runs again, and a `commit()` in it would count twice |
-| An epoch at each call that is skipped | Tried in 2402. It turned away replacements that skip their way to the survivors' stage |
-| **Record what the first attempt did, and judge once, at the call that made the commit** | Chosen |
+| Record what the first attempt did, and judge at the call that made the commit | Built in 64bb6068. See below |
+| **Spare each container that changed before the first call, and undo the others as before** | Chosen. One such change had turned the undo off for all |
 
-## The rule
+## The rule that failed
 
-All that precedes that call is in the commit, so one place is enough. If the call has phases left, it is the first that has, and all come to it. If the commit has ended it, it takes an epoch only in a program that has ever updated or opened a container outside its calls.
+A commit recorded which containers had been updated or opened before the first loop, with their digests, and the values at the call. A retry undid a change unless no earlier attempt had made one there, or it was a write to a container that no phase changes. It covered Python, and loops that the commit had ended.
+It mended the cases of both bugs. Within a quarter of an hour, a model that tested it had found three right programs that it made wrong:
 
-Containers go by their digests, so a change that changes nothing counts for nothing. One that changed before the first call is spared in two cases:
+- One read a container after the restore, and added to it only in retries. A read through `local()` can't be told from a write that changes nothing, as `fill(0)` in a first attempt.
+- One wrote the job's size into a container, and had a loss between commits of its own. The recorded digest was then stale, and the setting passed for a phase's work.
+- One broke out of a Python loop, and had a guarded step before the next, with the same end. A job that resumed took the second loop for the first.
 
-- No earlier attempt touched it there, so this is no repeat.
-- Its digest in the commit is still the one from that point, and it is written or assigned, not added to. It is then a setting.
-
-The values go back only if they are just those with which the call began. A Python loop may be left by `break`, and the next have the same end. Nothing is undone for an end that is infinite or has been broken out of, or if the values have changed in another way.
-
-The commit's first epoch carries the record, so a calm commit has no further one. It is appended to the manifest, which earlier releases ignore.
-
-## What it costs
-
-The first loop of each attempt finishes the open phase, and takes one more epoch and a pass over the containers. `local()` tests a flag.
+A read also cost a replacement its place, and three forms of the bugs were still wrong. Each had a patch, but each patch was another guess, and a right program that is made wrong is worse than the bugs.
 
 ## What no rule can tell
 
-A value was 4 at the call, no phase changed it, and a retry in a job of 3 makes it 3. That is `--left`, which must be undone, or `stride = job.size()`, which must stay. Both are right when calm, and Relay sees the same. It keeps the value, and warns.
-So it is with a write to a container that no phase changes, before the first call. And before the program's own `commit()`, a repeat looks like the start of the next phase.
+A value was 4 at the call, no phase changed it, and a retry in a job of 3 makes it 3. That is `--left`, which must be undone, or `stride = job.size()`, which must stay. Both are right when calm, and Relay sees the same.
+So it is with a write to a container. Only a call by which the program says which it means could end this.

@@ -8,4 +8,6 @@
 
 **Not mended** for the loop. A program whose every epoch is alike, or whose first tells newcomers what is next, makes the same calls and is right. To turn newcomers away after any epoch would take replacements from all that regroup by themselves.
 
+A model that tested the mend found the same with an inner `run_with_recovery` for each sample, since only the outermost call has a place. That was not attempted.
+
 **Case.** `tests/known_bugs/launcher/replacement_mixes_phases.sh`.

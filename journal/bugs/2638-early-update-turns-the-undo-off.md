@@ -1,11 +1,11 @@
-# Bug 2638: a retry repeats a change of a value between two plain loops
+# Bug 2638: a retry repeats a change between two plain loops
 
 **Found by** a model that tested the last mends.
 
-**How it shows.** A value of the `State` is halved between two calls of `run`, with no test of `phase()`. A retry halves it again, with a warning, and the answer is wrong.
+**How it shows.** A retry repeats a change that precedes a later `run` or `phases()`, and the answer is wrong. It is undone only for containers in C++, if that `run` is unfinished and they were not changed before the first.
 
-**Mended** for containers, in C++ and Python, and for values that are set back to their start: see [the rule](../2700-what-a-retry-repeats.md). One harmless update before the first `run` had turned the undo off, so that one kill gave 43 for 22. The test is `python.test_repeats`.
+**Mended in part.** One harmless update before the first `run` had turned the undo off for all containers, so that one kill gave 43 for 22. It now spares only its own. The test is `state.halves.SeesTheStart`, with the story `between adapted`.
 
-**Not mended** for other changes of values, for a write before the first loop to a container that no phase changes, and before the program's own `commit()`. That entry shows two programs that look the same to Relay, of which one needs the undo and the other is broken by it.
+**Not mended** for the rest. [A wider rule](../2700-what-a-retry-repeats.md) was built and broke right programs, and that entry shows two programs that no rule can tell apart.
 
 **Case.** `tests/known_bugs/state/value_is_changed_twice.sh`.

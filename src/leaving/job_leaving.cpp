@@ -112,10 +112,7 @@ std::optional<Failure> Job::regroup_or_leave(const RegroupOptions& options) {
   const SharedFlag& has_notice = process_->recovery().flags().has_notice;
   const bool is_leaving = has_notice;
   process_->recovery().flags().is_past_recovery = false;
-  ProgramPlace& place = custody().place;
-  if (const auto verdict = generation_->ledger.verdict();
-      verdict && verdict->cause.detail.find(ProgramPlace::words_for_a_stray) != std::string::npos)
-    place.note_stray();
+  const ProgramPlace& place = custody().place;
   const RegroupNews news{.asks_for_hand_over = is_leaving,
                          .is_unaware = !generation_->has_told_failure,
                          .has_notice = is_leaving,

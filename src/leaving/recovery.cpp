@@ -94,6 +94,11 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
       if (speaks) report(options, line);
     };
     const Verdict verdict = generation_->ledger.verdict().value();
+    if (verdict.cause.detail.find(ProgramPlace::words_for_a_stray) != std::string::npos) {
+      custody().place.note_stray();
+      // That comes only once in a call, and must not use up its regroups.
+      generation_->has_progressed = true;
+    }
     const int regroups = regroups_without_progress(*generation_, verdict);
     std::optional<std::string> ending;
     if (!is_orderly(verdict.cause, generation_->roster.begins_with_hand_over))

@@ -231,7 +231,6 @@ void Keeper::Committer::confirm(HeldCommit& commit) {
   store_.sharers = job_.size();
   for (const auto* part : contents_.parts()) {
     sent_at_last_commit_.push_back(part->updates_sent());
-    part->was_opened.clear();
     store_.bytes_of_parts += part->memory_bytes();
   }
   store_.confirmed_phases = phases_ = commit.manifest.phases;

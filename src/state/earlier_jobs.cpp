@@ -107,9 +107,13 @@ void require_no_overlooked_commit(const Store& store) {
 
 /// The other folders may be those of stages that the program has yet to make, or of other work.
 void require_a_known_name(const Store& store) {
-  if (!store.options.subfolder.empty()) return;
+  // A stage may have been restored, and have committed nothing.
+  const auto is_known = [](const fs::path& folder) {
+    return has_work(folder) || Directory{folder}.current_claim() != no_claim;
+  };
+  if (!store.options.subfolder.empty() || is_known(store.options.directory)) return;
   for (const auto& [number, name] : names_of_unused_checkpoints()) {
-    if (has_work(store.whole_directory / folder_of_named(name))) return;
+    if (is_known(store.whole_directory / folder_of_named(name))) return;
   }
   std::string names;
   for (const fs::path& folder : folders_of_named(store.whole_directory))
@@ -154,12 +158,9 @@ void require_demanded_phases(const Store& store) {
   Work work;
   work.add(Directory{store.options.directory}.newest());
   if (work.meets(demand)) return;
-  const bool has_own_work = work.has_any;
   for (const fs::path& folder : folders_of_other_stages(store)) {
     work.add(newest_if_readable(folder));
-    if (!work.meets(demand)) continue;
-    if (!has_own_work) require_a_known_name(store);
-    return;
+    if (work.meets(demand)) return require_a_known_name(store);
   }
   throw MisuseError(concat("the job is to resume from at least ", demand, " phase(s), but ",
                            store.whole_directory.string(), " has ", work.phases,

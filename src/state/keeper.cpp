@@ -31,7 +31,7 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
       disk_(std::make_unique<DiskWriter>(job_, *store, exchange_, *contents_)),
       committer_(
           std::make_unique<Committer>(job_, *store, exchange_, *contents_, *disk_, forecast_)),
-      repeats_(std::make_unique<Repeats>(*store, exchange_, *contents_, *committer_)) {
+      repeats_(std::make_unique<Repeats>(exchange_, *contents_, *committer_)) {
   times_.note("connecting");
   enter_into(job_.custody(), store);
 }
@@ -39,7 +39,6 @@ Keeper::Keeper(const std::shared_ptr<Store>& store, Updates& updates, detail::Ke
 Keeper::~Keeper() = default;
 
 void Keeper::restore() {
-  repeats_->note_references();
   restore_all();
   repeats_->begin_attempt();
 }
@@ -105,10 +104,6 @@ void Keeper::commit(bool ends_a_body) {
 
 bool Keeper::note_call(const Call& call) {
   return repeats_->note_call(call);
-}
-
-void Keeper::note_break() {
-  repeats_->note_break();
 }
 
 void Keeper::undo_what_was_repeated(const Call& call) {

@@ -29,8 +29,6 @@ class Keeper {
   /// Returns whether the phase must be finished for undo_what_was_repeated(). It takes no epoch.
   bool note_call(const Call& call);
   void undo_what_was_repeated(const Call& call);
-  /// The program has broken out of the loop of the last call.
-  void note_break();
   /// Runs a resumable phase and commits it.
   void run_feed(const detail::Feed& feed);
 

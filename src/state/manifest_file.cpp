@@ -86,11 +86,6 @@ void take_start_and_checks(Reader& reader, Manifest& manifest) {
     take_all(reader, piece.contents.entries, piece.contents.digest);
 }
 
-void take_history_of_calls(Reader& reader, CallRecord& call) {
-  call.follows_changes = reader.take<std::uint8_t>() != 0;
-  take_all(reader, call.values, call.presets);
-}
-
 WrittenCommit take_commit(Reader reader, int format) {
   WrittenCommit commit;
   commit.format = format;
@@ -114,7 +109,6 @@ WrittenCommit take_commit(Reader reader, int format) {
   if (format >= 5 && !reader.empty()) take_later_containers(reader, manifest);
   half_done.tally = half_done.tally_of_finished();
   if (format >= 5 && !reader.empty()) take_start_and_checks(reader, manifest);
-  if (format >= 5 && !reader.empty()) take_history_of_calls(reader, manifest.call);
   return commit;
 }
 
@@ -187,7 +181,6 @@ Bytes encode_manifest_file(const WrittenCommit& commit) {
   for (const LaterContainer& later : manifest.later) put_all(body, later.is_restored);
   for (const Piece& piece : manifest.pieces)
     put_all(body, piece.contents.entries, piece.contents.digest);
-  put_all(body, manifest.call.follows_changes, manifest.call.values, manifest.call.presets);
   return first_line(half_done.has_start ? 6 : 5) + detail::encode(checksum_of(body)) + body;
 }
 

@@ -1,7 +1,7 @@
 // What a retry does again between the calls of its State, although the last commit has it already.
 //
-// That is undone at the call which made the commit. A resumable call undoes all. A plain loop
-// spares what each attempt may set anew for its own job. See journal/2700-what-a-retry-repeats.md.
+// A resumable call that is skipped or was begun undoes all. A plain loop that was begun spares what
+// each attempt may set anew for its own job. See journal/2700-what-a-retry-repeats.md.
 #pragma once
 
 #include <cstdint>
@@ -22,18 +22,13 @@ class Keeper::Repeats {
     std::vector<std::size_t> spared = {};
   };
 
-  Repeats(Store& store, Exchange& exchange, Contents& contents, Committer& committer);
+  Repeats(Exchange& exchange, Contents& contents, Committer& committer);
 
-  /// Before and after the program's restore. It may write through a reference from before that.
-  void note_references();
-  void begin_attempt();
+  /// Call it after the program's restore.
+  void begin_attempt() { restored_phases_ = committer_.phases(); }
   /// Returns whether all processes must finish the phase, and then call judge(). It takes no epoch.
   bool note_call(const Call& call);
   Undoing judge(const Call& call);
-  /// The program has broken out of the loop of the last call.
-  void note_break() {
-    if (!call_.is_resumable) store_.end_of_broken_loop = call_.end;
-  }
 
   /// For a commit that the last call makes, or that the program makes itself.
   CallRecord record(bool is_by_call) const;
@@ -49,31 +44,18 @@ class Keeper::Repeats {
   Changes find_changes(bool looks_for_writes);
 
  private:
-  struct Traces;
-
   const Manifest& last() const { return committer_.last()->manifest; }
   std::set<std::size_t> find_own_changes(bool looks_for_writes);
-  bool have_values_changed() const;
-  /// They are just as when the call that made the commit began, and so were set back.
-  bool are_values_reset() const;
-  std::vector<Traces> agree_on_traces(std::uint64_t& objections);
-  /// Whether that change may be one for each attempt to make. It keeps CallRecord::presets.
-  bool note_setting(std::size_t container, const Traces& traces, bool starts_the_work);
-  Undoing judge_plain(const Call& call);
+  Undoing judge_plain();
 
-  Store& store_;
   Exchange& exchange_;
   Contents& contents_;
   Committer& committer_;
   Call call_;
-  CallRecord record_;
   std::uint64_t restored_phases_ = 0;
   std::uint64_t calls_ = 0;
-  /// A plain loop has had phases left since the restore.
-  bool has_entered_ = false;
-  /// The containers that this process had changed by the first call, and had only opened.
+  /// The containers that this process had changed by the first call, if that is a plain one.
   std::set<std::size_t> changed_at_first_;
-  std::set<std::size_t> opened_at_first_;
 };
 
 }  // namespace relay::state

@@ -33,12 +33,6 @@ bool RestoredShards::would_crowd_carriers(std::size_t container, Rank ranks) con
          std::ranges::any_of(choice_.manifest.pieces, has_changes);
 }
 
-std::uint64_t RestoredShards::digest_of(std::size_t container) const {
-  const std::vector<Piece>& pieces = choice_.manifest.pieces;
-  const PieceRange chain = chain_of(pieces, container, Stage::start_of_phase);
-  return chain.count == 0 ? 0 : pieces[chain.end() - 1].contents.digest;
-}
-
 void RestoredShards::deal(Exchange& exchange, Store& store, Parts parts, std::vector<bool> is_dealt,
                           Stage stage, const detail::PartitionMap& owners) const {
   Dealer dealer{exchange.job(), store, parts, std::move(is_dealt), stage, choice_, tasks_};

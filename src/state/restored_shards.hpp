@@ -25,8 +25,6 @@ class RestoredShards {
   bool has_slices_in(std::size_t container) const;
   /// Whether it has slices and changes, which a few of so many would have to carry.
   bool would_crowd_carriers(std::size_t container, Rank ranks) const;
-  /// As in a Fingerprint, at the start of the phase.
-  std::uint64_t digest_of(std::size_t container) const;
 
   /// Some epochs, unless no container is to be dealt. It replaces the contents of those that are.
   void deal(Exchange& exchange, Store& store, Parts parts, std::vector<bool> is_dealt, Stage stage,

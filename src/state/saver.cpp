@@ -47,29 +47,23 @@ enum Rider : std::size_t {
   has_more_files,
   hash_of_call,
   is_amid_resumable_call,
-  follows_changes,
-  values_of_rank_0,
   rider_count
 };
 using Riders = std::array<std::uint64_t, rider_count>;
 
-Riders riders_of(const Manifest& manifest, Rank rank, bool is_leaving) {
+Riders riders_of(const Manifest& manifest, bool is_leaving) {
   const CallRecord& call = manifest.call;
   Riders own{};
   own[leaves] = is_leaving ? 1 : 0;
   own[has_more_files] = bootstrap::has_uncompared_files() ? 1 : 0;
   own[hash_of_call] = detail::hash_key(call.end) + (call.is_resumable ? 1 : 0);
   own[is_amid_resumable_call] = call.is_resumable && call.end > manifest.phases ? 1 : 0;
-  own[follows_changes] = call.follows_changes ? 1 : 0;
-  own[values_of_rank_0] = rank == 0 ? call.values : 0;
   return own;
 }
 
 /// Processes that are to leave early may have given their calls another end.
 void agree_on_call(Manifest& manifest, const Riders& own, const Riders& sums) {
   CallRecord& call = manifest.call;
-  call.follows_changes = sums[follows_changes] > 0;
-  call.values = sums[values_of_rank_0];
   if (sums[hash_of_call] == own[hash_of_call] * static_cast<std::uint64_t>(manifest.ranks)) return;
   call.is_resumable = sums[is_amid_resumable_call] > 0;
   call.end = call.is_resumable ? manifest.phases + 1 : 0;
@@ -89,7 +83,7 @@ HeldCommit& Saver::save(HeldCommit started, Parts parts, const HeldCommit* last,
                         const std::function<void()>& free_older, bool is_leaving) {
   const Time began = Clock::now();
   StepTimes times;
-  const Riders own = riders_of(started.manifest, job_.rank(), is_leaving);
+  const Riders own = riders_of(started.manifest, is_leaving);
   Riders sums = own;
   std::vector<NewPiece> new_pieces = pieces_.agree(exchange_, started, parts, last, sums);
   agree_on_call(started.manifest, own, sums);

@@ -149,12 +149,6 @@ Status state::StateAccess::begin_loop(State& state, std::uint64_t end, bool is_r
                           {end, is_resumable, /*may_break_off=*/!is_resumable});
 }
 
-void state::StateAccess::leave_body(State& state) {
-  State* const last = state.store_.state;
-  if (last == nullptr || !std::exchange(last->is_in_body_, false)) return;
-  if (!last->updates_.job().failure()) last->keeper_->note_break();
-}
-
 Status State::repeat_until(std::uint64_t end, const PhaseRunner& run_phase) {
   while (!has_failed_ && phase() < end) {
     state::JobAccess{updates_.job()}.note_phases_left(true);

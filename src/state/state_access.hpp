@@ -13,7 +13,9 @@ struct StateAccess {
   static Status end_body(State& state) { return state.end_body(); }
   /// For a body that has not come to its end, of the last State to restore from those Checkpoints.
   /// The program may commit by itself after this.
-  static void leave_body(State& state);
+  static void leave_body(State& state) {
+    if (State* const last = state.store_.state) last->is_in_body_ = false;
+  }
 };
 
 }  // namespace relay::state

@@ -65,27 +65,12 @@ struct Call {
   bool may_break_off = false;
 };
 
-/// A container that the program has changed or opened between its restore and its first loop.
-struct Preset {
-  std::uint64_t container = 0;
-  /// As in a Fingerprint, when that loop began.
-  std::uint64_t digest = 0;
-};
-
-/// What a retry needs in order to tell what it has repeated: see repeats.hpp.
+/// Of the call that has committed the last phase. The end is 0 if a retry can't know it by that.
 struct CallRecord {
-  /// Of the call that has committed the last phase. The end is 0 if the program did that.
   std::uint64_t end = 0;
   bool is_resumable = false;
-  /// The checksum of the values when that call began.
-  std::uint64_t values = 0;
-  /// The program has ever updated or opened a container outside its calls.
-  bool follows_changes = false;
-  std::vector<Preset> presets = {};
 
-  static auto fields(auto& self) {
-    return std::tie(self.end, self.is_resumable, self.values, self.follows_changes, self.presets);
-  }
+  static auto fields(auto& self) { return std::tie(self.end, self.is_resumable); }
 };
 
 static_assert(std::has_unique_object_representations_v<Piece> &&
@@ -291,8 +276,6 @@ struct Store {
   /// Of the last call of run_resumable(): its phase, and as in Standing.
   std::uint64_t phase_of_last_call = 0;
   std::uint64_t changed_before_last_call = 0;
-  /// Of the last loop that the program has broken out of.
-  std::uint64_t end_of_broken_loop = 0;
   /// A replay of slices has come out otherwise, so snapshots are of no use to this program.
   bool has_failed_replay = false;
   /// One has taken most of the time that its slices had, so they are of none to that phase.

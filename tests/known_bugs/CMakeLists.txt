@@ -71,6 +71,7 @@ if(TARGET relay_python)
   add_known_bug_with_python(1106 launcher/late_kill_fails_the_job)
   add_known_bug_with_python(2557 launcher/killed_ranks_workers_fail_the_job)
   add_known_bug_with_python(2638 state/value_is_changed_twice)
+  add_known_bug_with_python(2636 state/change_before_the_first_run_is_repeated)
   add_known_bug_with_python(2637 launcher/replacement_mixes_phases)
 endif()
 

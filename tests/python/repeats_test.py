@@ -1,22 +1,21 @@
-"""What a retry does again between the calls of its State counts once, and its settings stay."""
+"""A retry keeps what a right program does between the calls of its State."""
 
 import unittest
 
 from harness import run
-from programs import temporary_folder
 
 # The functions below run from their source, with the names of harness.PRELUDE.
 # flake8: noqa: F821
 
 
 def tell(story, fatal_phase):
-    """Launch rank 1 dies in that phase, or after the last."""
-    checkpoints = relay.Checkpoints(name="story")
+    """Launch rank 1 dies in that phase."""
+    checkpoints = relay.Checkpoints()
 
     def attempt(job):
         updates = relay.Updates(job)
         total, other = relay.Array(updates, 1, name="total"), relay.Array(updates, 1, name="other")
-        state = relay.State(checkpoints, updates, turns=0)
+        state = relay.State(checkpoints, updates)
 
         def add(array, amount):
             if job.rank == 0:
@@ -30,33 +29,17 @@ def tell(story, fatal_phase):
             if phase == fatal_phase and launch_rank == 1 and job.generation == 0:
                 os.kill(os.getpid(), signal.SIGKILL)
 
-        def loop(end, work=lambda: add(total, 1)):
+        def loop(end):
             for phase in state.phases(end):
                 pass_phase(phase)
-                work()
+                add(total, 1)
 
         state.restore()
-        if story == "seed":
-            add(other, 100)
-            add(total, 10)
-            loop(2)
-        elif story == "wipe":
-            total.local[:] = 0
-            loop(2)
-        elif story == "stages":
-            for end in (1, 3, 4):
-                loop(end)
-                if end < 4:
-                    total.local[:] *= 2
-        elif story == "setting":
+        if story == "setting":
             other.local[:] = job.size
-            loop(1)
-            total.local[:] *= 2
             loop(3)
-        elif story == "reset":
-            state.values["turns"] = 0
-            loop(2, lambda: state.values.update(turns=state.values["turns"] + 1))
         elif story == "retry-only":
+            read(total)
             if job.generation > 0:
                 add(total, 100)
             loop(2)
@@ -70,8 +53,7 @@ def tell(story, fatal_phase):
                         break
                     pass_phase(phase)
                     add(total, 1)
-        pass_phase(state.phase)
-        return [read(total), read(other), state.values["turns"]]
+        return [read(total), read(other)]
 
     return relay.Job.join().run_with_recovery(attempt)
 
@@ -116,36 +98,18 @@ def leave_after_an_earlier_end(is_resumable):
 
 
 class Repeats(unittest.TestCase):
-    def assert_gives(self, story, fatal_phases, expected, flags=()):
-        for phase in fatal_phases:
-            outcome = run(tell, story, phase, processes=3, nodes=3, flags=flags)
-            self.assertEqual(outcome.results.get(0), expected, (phase, outcome))
-
-    def test_an_update_before_the_first_loop_counts_once(self):
-        self.assert_gives("seed", [1, 2], [12, 100, 0])
-
-    def test_also_in_a_job_that_resumes(self):
-        flags = ["--checkpoint-dir", temporary_folder(self) / "saved", "--resume=any"]
-        for _ in range(2):
-            self.assert_gives("seed", [None], [12, 100, 0], flags)
-
-    def test_a_write_that_changed_nothing_the_first_time_is_undone(self):
-        self.assert_gives("wipe", [1], [2, 0, 0])
-
-    def test_a_write_between_two_loops_counts_once(self):
-        self.assert_gives("stages", [2, 3, 4], [9, 0, 0])
+    def assert_gives(self, story, expected):
+        outcome = run(tell, story, 1, processes=3, nodes=3)
+        self.assertEqual(outcome.results.get(0), expected, outcome)
 
     def test_a_container_that_each_attempt_sets_keeps_its_setting(self):
-        self.assert_gives("setting", [1, 2], [4, 2, 0])
-
-    def test_values_that_are_set_back_to_their_start_get_the_commits(self):
-        self.assert_gives("reset", [1, 2], [0, 0, 2])
+        self.assert_gives("setting", [3, 2])
 
     def test_what_only_a_retry_does_stays(self):
-        self.assert_gives("retry-only", [1], [102, 0, 0])
+        self.assert_gives("retry-only", [102, 0])
 
     def test_so_does_what_follows_a_break(self):
-        self.assert_gives("breaks", [1], [4, 2, 0])
+        self.assert_gives("breaks", [4, 2])
 
 
 class OtherCalls(unittest.TestCase):

@@ -51,6 +51,7 @@ class SeesTheStart(HalfTest):
         self.assert_goes_on("repeated phases", 11)
         self.assert_goes_on("repeated until", 11)
         self.assert_goes_on("between", 2 * SLICES + 1)
+        self.assert_gives("between adapted", 2 * SLICES + 1, LOSSES=1)
 
     def test_a_larger_job_shares_out_what_it_carries_along(self):
         for story in ["spread all", "spread few"]:

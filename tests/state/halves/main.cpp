@@ -232,15 +232,25 @@ class Attempt {
   /// The same between a resumable call and a plain loop, whose values are left alone.
   void between() {
     relay::Array<Word> counts{updates_, 1};
+    Map setting{updates_};
     int size = 0;
     relay::State state{checkpoints_, updates_, size};
-    require(state.run_resumable(
-        Phase{0}, slices, [](Word, auto& all) { all.add(0, 1); }, counts));
+    if (variant_ == "adapted") {
+      require(state.restore());
+      setting.local().clear();
+      require(all_.barrier());
+      setting.add(0, 1);
+      require(state.run(1, [&](Word) { counts.add(0, job_.rank() == 0 ? slices : 0); }));
+    } else {
+      require(state.run_resumable(
+          Phase{0}, slices, [](Word, auto& all) { all.add(0, 1); }, counts));
+    }
     counts.local().for_each([](Word /*index*/, Word& count) { count *= 2; });
     size = job_.size();
     require(state.run(3, [&](Word phase) {
       if (phase == 2) pass(slices);
     }));
+    if (variant_ == "adapted") size = static_cast<int>(total(setting.local()));
     report(total(counts.local()) + (size == job_.size() ? 1 : 0));
   }
 
