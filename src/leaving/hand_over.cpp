@@ -267,7 +267,9 @@ HandOver try_epochs(const Job& job, Custody& custody, bool is_leaving, const aut
   }
   // The leavers may stay after all, and the rest then need their room. After a loss, what has
   // come may be the last copy.
-  if (const auto failure = job.failure(); failure && failure->lost.empty()) transfers.undo();
+  JobAccess{job}.do_if_there_is_room([&] {
+    if (const auto failure = job.failure(); failure && failure->lost.empty()) transfers.undo();
+  });
   return outcome;
 }
 

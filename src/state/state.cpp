@@ -85,7 +85,7 @@ Status State::restore() {
   store_.state = this;
   const Status status = finish_phase_and([this] { keeper_->restore(); });
   if (status == Status::done) restored_phases_ = phase();
-  updates_.note_start_of_phases();
+  if (!state::StateAccess::is_any_in_body(updates_.job())) updates_.note_start_of_phases();
   // Only run() is told where the phases end.
   state::JobAccess{updates_.job()}.note_phases_left(true);
   return status;
@@ -125,7 +125,7 @@ Status State::begin_call(const char* name, const state::Call& call) {
   require_no_slice(name);
   if (is_in_body_) return refuse_in_body(name);
   if (!was_restored_ && restore() == Status::failed) return Status::failed;
-  updates_.note_start_of_phases();
+  if (!state::StateAccess::is_any_in_body(updates_.job())) updates_.note_start_of_phases();
   // A plain loop may follow the program's own commits, to tell the job that none is left.
   const bool counts_commits = call.is_resumable && !has_failed_ && phase() > restored_phases_;
   const std::uint64_t reached = std::max(end_of_calls_, counts_commits ? phase() : 0);
@@ -141,6 +141,14 @@ Status State::begin_call(const char* name, const state::Call& call) {
                ", so it can never run: earlier calls on this State go up to phase ", reached - 1,
                ". Phases count on from call to call, so one more is phase ", reached,
                ", with the end ", reached + 1, ". Leave out a call that is to run none"));
+  });
+}
+
+bool state::StateAccess::is_any_in_body(const Job& job) {
+  return std::ranges::any_of(JobAccess{job}.custody().stores, [&](const auto& known) {
+    const std::shared_ptr<const Store> store = known.lock();
+    return store && store->restored_in == job.generation() && store->state != nullptr &&
+           store->state->is_in_body_;
   });
 }
 

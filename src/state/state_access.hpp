@@ -8,6 +8,8 @@ namespace relay::state {
 
 struct StateAccess {
   static Status begin_loop(State& state, std::uint64_t end, bool is_resumable);
+  /// What is asked in there belongs to a phase, even if another State begins its own.
+  static bool is_any_in_body(const Job& job);
   static void begin_body(State& state) { state.begin_body(); }
   /// It commits.
   static Status end_body(State& state) { return state.end_body(); }

@@ -97,6 +97,23 @@ def leave_after_an_earlier_end(is_resumable):
     return own
 
 
+def take_answers_from_before_an_inner_state():
+    job = relay.Job.join()
+    outer, inner = relay.Checkpoints(name="outer"), relay.Checkpoints(name="inner")
+    side = relay.Updates(job)
+    lookup = relay.Gather(side, relay.Array(side, 1))
+    inner_state = relay.State(inner, relay.Updates(job))
+    for _ in relay.State(outer, relay.Updates(job)).phases(1):
+        lookup.ask([0])
+        side.finish()
+        list(inner_state.phases(1))
+    try:
+        lookup.take_answers()
+    except relay.MisuseError:
+        return "refused"
+    return "taken"
+
+
 class Repeats(unittest.TestCase):
     def assert_gives(self, story, expected):
         outcome = run(tell, story, 1, processes=3, nodes=3)
@@ -116,6 +133,10 @@ class OtherCalls(unittest.TestCase):
     def test_owners_that_the_program_has_asked_for_stay(self):
         outcome = run(ask_for_owners_before_the_restore, processes=4, nodes=4)
         self.assertEqual(outcome.results, {0: True, 2: True, 3: True}, outcome)
+
+    def test_an_inner_state_does_not_hide_that_a_commit_has_dropped_answers(self):
+        outcome = run(take_answers_from_before_an_inner_state, processes=1, nodes=1)
+        self.assertEqual(outcome.results, {0: "refused"}, outcome)
 
     def test_leavers_may_give_an_earlier_end(self):
         for is_resumable in (False, True):
