@@ -170,7 +170,7 @@ class StateHandle {
       if (state::StateAccess::begin_loop(keeping->state, end, is_resumable) == Status::failed)
         throw JobFailed{phases->updates.job().failure().value()};
       // A resumable loop that is skipped has finished the phase, and any other is about to.
-      if ((is_resumable && end > 0) || !phases->updates.is_in_phase()) phases->is_open = false;
+      if (is_resumable && end > 0) phases->is_open = false;
       return keeping->values;
     });
   }

@@ -131,7 +131,6 @@ class Container {
   /// This process's part. It changes only inside this process's own calls during a phase.
   Part& local() {
     kept_.lend<Value>();
-    kept_.was_opened.set();
     return part_;
   }
   const Part& local() const {

@@ -36,9 +36,6 @@ class Mark {
   void set() const {
     if (!is_set()) std::atomic_ref{is_set_}.store(true, std::memory_order_relaxed);
   }
-  void clear() const {
-    if (is_set()) std::atomic_ref{is_set_}.store(false, std::memory_order_relaxed);
-  }
   bool is_set() const { return std::atomic_ref{is_set_}.load(std::memory_order_relaxed); }
 
  private:
@@ -106,9 +103,7 @@ struct KeptPart {
   bool is_changed_only_by_updates = false;
   /// Set while it holds half of a phase, from a commit that lacks that phase's start.
   mutable std::optional<std::uint64_t> sent_when_closed;
-  /// The program has got a reference that it can write through, since the last commit or restore.
-  Mark was_opened;
-  /// It has asked who owns a key, and may rely on the answer.
+  /// The program has asked who owns a key, and may rely on the answer.
   Mark was_owner_asked;
   /// If so, follow() loses nothing.
   std::function<bool()> is_as_made;
