@@ -25,10 +25,12 @@ bool RestoredShards::has_slices_in(std::size_t container) const {
   });
 }
 
-std::uint64_t RestoredShards::digest_of(std::size_t container) const {
-  const std::vector<Piece>& pieces = choice_.manifest.pieces;
-  const PieceRange chain = chain_of(pieces, container, Stage::start_of_phase);
-  return chain.count == 0 ? 0 : pieces[chain.end() - 1].contents.digest;
+bool RestoredShards::would_crowd_carriers(std::size_t container, Rank ranks) const {
+  const auto has_changes = [&](const Piece& piece) {
+    return piece.container == container && piece.depth > 0;
+  };
+  return ranks > 2 * choice_.manifest.ranks && has_slices_in(container) &&
+         std::ranges::any_of(choice_.manifest.pieces, has_changes);
 }
 
 void RestoredShards::deal(Exchange& exchange, Store& store, Parts parts, std::vector<bool> is_dealt,

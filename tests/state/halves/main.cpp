@@ -232,15 +232,25 @@ class Attempt {
   /// The same between a resumable call and a plain loop, whose values are left alone.
   void between() {
     relay::Array<Word> counts{updates_, 1};
+    Map setting{updates_};
     int size = 0;
     relay::State state{checkpoints_, updates_, size};
-    require(state.run_resumable(
-        Phase{0}, slices, [](Word, auto& all) { all.add(0, 1); }, counts));
+    if (variant_ == "adapted") {
+      require(state.restore());
+      setting.local().clear();
+      require(all_.barrier());
+      setting.add(0, 1);
+      require(state.run(1, [&](Word) { counts.add(0, job_.rank() == 0 ? slices : 0); }));
+    } else {
+      require(state.run_resumable(
+          Phase{0}, slices, [](Word, auto& all) { all.add(0, 1); }, counts));
+    }
     counts.local().for_each([](Word /*index*/, Word& count) { count *= 2; });
     size = job_.size();
     require(state.run(3, [&](Word phase) {
       if (phase == 2) pass(slices);
     }));
+    if (variant_ == "adapted") size = static_cast<int>(total(setting.local()));
     report(total(counts.local()) + (size == job_.size() ? 1 : 0));
   }
 
@@ -329,15 +339,19 @@ class Attempt {
   /// The result is how many processes hold over twice the mean after the restore.
   void spread() {
     relay::Array<Word> table{updates_, 1000 * keys};
+    table.local().fill([](Word index) { return index * index * 0x9e3779b97f4a7c15; });
     relay::State state{checkpoints_, updates_};
     require(state.restore());
     const Word held = checkpoints_.held_bytes();
     const Word mean = sum(held) / job_.size();
     const Word excess = sum(held > 2 * mean ? 1 : 0);
     resume(state, 0, [&](Word slice) {
-      for (Word key = 0; key < 1000 * keys; ++key) table.add(key, (key * slice + 1) * 0x9e3779b97f);
+      const Word touched = variant_ == "few" ? 1 : 1000 * keys;
+      for (Word key = 0; key < touched; ++key) table.add(key, (key * slice + 1) * 0x9e3779b97f);
     });
-    report(excess);
+    const bool is_right =
+        sum(job_.rank() == 0 ? *table.local().find(0) : 0) == slices * 0x9e3779b97f;
+    report(excess + (is_right ? 0 : 100));
   }
 
   /// Rank 1 is refused memory in each commit of slices. The result includes the job's size.
