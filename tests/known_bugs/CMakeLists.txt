@@ -79,21 +79,33 @@ function(add_known_seed number rule seed)
                 --seed ${seed} ${ARGN})
 endfunction()
 
-add_known_seed(185 P4 218116259 --scale mixed)
-add_known_seed(142 P4 3465619013 --scale mixed --timeout 30 --signing all)
-add_known_seed(211 P5 2818005986 --scale mixed --timeout 30 --signing all)
-add_known_seed(142 P4 129689 --story faults-beside-a-paused-majority --timeout 30)
-add_known_seed(211 Accuracy 1 --runs 20 --story cut-beside-refused-calls --timeout 10)
+# A rare find's faults, with new delays in each run. So no change of the draws can hide it.
+function(add_known_faults number rule seed runs)
+  add_known_seed(${number} ${rule} ${seed} --like ${seed} --runs ${runs} ${ARGN})
+endfunction()
+
+set(signed --scale mixed --timeout 30 --signing all)
+add_known_faults(185 P4 218116259 100 --scale mixed)
+add_known_faults(142 P4 3465619013 250 ${signed})
+add_known_faults(142 P4 8200033892 150 ${signed})
+add_known_faults(142 P4 129689 5 --story faults-beside-a-paused-majority --timeout 30)
+add_known_faults(142 P4 4044344462 300 ${signed} --departures --state)
+add_known_faults(142 P4 13571001830000264 600 --silent-cuts)
+add_known_faults(142 P4 2569617725 5 --story thirds-come-and-go)
+add_known_faults(142 P4 584604157942 250 --scale mixed --departures --state --timeout 30)
+add_known_faults(142 P4 733641358787 150 --scale mixed --departures --state --timeout 10 --signing mixed
+                 --most-to-broadcast 0)
+add_known_faults(76 P4 2978816353 120 --scale mixed --timeout 2 --signing all)
+add_known_faults(76 P4 1597663745867 100 ${signed} --departures --state)
+add_known_faults(211 Accuracy 1005224656 400 --story faults-beside-a-paused-majority --timeout 30
+                 --most-thirds 0)
+add_known_faults(211 P5 2818005986 1000 ${signed})
+# These take hundreds of runs or more to show, so each is one run, which may stay away.
 add_known_seed(142 P4 1984 --story paused-host-under-losses --timeout 3)
-add_known_seed(142 P4 4044344462 --scale mixed --timeout 30 --signing all --departures --state)
-add_known_seed(142 P4 13571001830000264 --silent-cuts)
-add_known_seed(142 P4 2569617725 --story thirds-come-and-go)
+add_known_seed(142 P4 387276048633 ${signed} --departures --state)
+
+add_known_seed(211 Accuracy 1 --runs 20 --story cut-beside-refused-calls --timeout 10)
 add_known_seed(1521 P4 1 --story death-behind-a-second-cut --timeout 30 --most-thirds 0)
-add_known_seed(142 P4 584604157942 --scale mixed --departures --state --timeout 30)
-add_known_seed(142 P4 387276048633 --scale mixed --departures --state --timeout 30 --signing all)
-add_known_seed(142 P4 733641358787 --scale mixed --departures --state --timeout 10 --signing mixed
-               --most-to-broadcast 0)
-# These fail in most runs, and so outlast a change of the draws.
 add_known_seed(76 P4 1 --runs 20 --story agent-stops-beside-an-unmade-link --timeout 30 --signing all)
 add_known_seed(211 Accuracy 2 --runs 20 --story third-dies-before-paused-ends-ask --timeout 30
                --signing all)

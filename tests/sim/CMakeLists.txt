@@ -313,9 +313,9 @@ add_sim_test(ballot-has-named-the-other-end_unbridged sim
              --seed 1 --runs 200 --story ballot-has-named-the-other-end --most-thirds 0)
 add_sim_test(decision-lies-with-a-paused-agent sim
              --seed 3700 --runs 1000 --story decision-lies-with-a-paused-agent --most-thirds 0)
-add_sim_test(troubled-ballots_unbridged sim --seed 1 --runs 10000 --story troubled-ballots --most-thirds 0)
+add_sim_test(troubled-ballots_unbridged sim --seed 1 --runs 30000 --story troubled-ballots --most-thirds 0)
 add_sim_test(silence-among-100_unbridged sim
-             --seed 1 --story silence-among-100 --timeout 30 --most-thirds 0)
+             --seed 1 --runs 8 --story silence-among-100 --timeout 30 --most-thirds 0)
 add_sim_test(applicant_with_a_dead_link_unbridged sim
              --seed 1058366728 --scale mixed --departures --most-thirds 0)
 add_sim_test(woken_end_of_a_dead_link_unbridged sim
@@ -323,11 +323,8 @@ add_sim_test(woken_end_of_a_dead_link_unbridged sim
 add_sim_test(flaky-hosts-among-120_unbridged sim
              --seed 1 --runs 10 --story flaky-hosts-among-120 --most-thirds 0)
 add_sim_test(faults-among-40_unbridged sim --seed 1 --runs 200 --story faults-among-40 --most-thirds 0)
-# The seed between these two is a case of bug 142, in tests/known_bugs.
 add_sim_test(faults-beside-a-paused-majority_unbridged sim
-             --seed 1 --runs 1873 --story faults-beside-a-paused-majority --most-thirds 0)
-add_sim_test(more-faults-beside-a-paused-majority_unbridged sim
-             --seed 1875 --runs 1126 --story faults-beside-a-paused-majority --most-thirds 0)
+             --seed 1 --runs 3000 --story faults-beside-a-paused-majority --most-thirds 0)
 add_sim_test(faults-in-empty-epochs_unbridged sim
              --seed 1 --runs 200 --story faults-in-empty-epochs --most-thirds 0)
 add_sim_test(only-replacements-are-left_unbridged sim
