@@ -43,5 +43,7 @@ and the second must be told. If the agents' packets are lost too, the other run 
 
 **The wrong end.** The outside check saw a healthy host named twice: once when all of another's paths dropped large packets, and once when a sixth of its packets were damaged. By reading, the first link to be reported halts the job before that host's other links have had their timeout.
 
+[Bug 2747](2747-the-many-are-named-for-the-few.md) mends that where full packets are dropped: the failed thirds show which end is at fault. It stays for damaged packets, which a third's kernel may acknowledge.
+
 **Most paths are enough.** At a timeout of 4 s, [a later check](../verification/promises-with-detours.md) had a host named when 5 of its 7 paths dropped large packets, although two hosts could bridge them. At the default timeout the job only stalled.
 That is mended, since [a call proves its route](../1901-a-call-proves-its-route.md).

@@ -28,6 +28,8 @@ An end costs more than any number of others if, with it, more of its partners wo
 An end now also reports to whom it has needed a third. If that is every host that stays, it costs nothing, like a host without processes. A host that awaits a replacement counts as staying.
 That kept the commit in 7 runs of 8 in which the only third died close to the timeout. In the eighth it died just after the ruling. So of ends that are otherwise alike, the one with more detours now goes, which kept it in 4 runs of 4, two of them with the death after the ruling.
 
+Since [entry 2742](../2742-a-bridge-outlasts-its-processes.md) a third whose processes have died stays, so only one that is named strands an end.
+
 **What stays.** A restore that keeps its commit spreads new copies over all hosts, so until the next commit any host counts as a partner. So it does for an end whose agent is paused.
 The ends of several paths are chosen one after another, with no search. The deaths are still told only with the ruling.
 
