@@ -11,7 +11,7 @@ So did `leave()` without a `Checkpoints`, and a drain of a bridge whose companio
 | **The roster lists it as a bridge, without a vote** | Chosen. It follows the generations as an applicant's agent does |
 
 **The rule.** A vacant agent says no farewell while `objection_to_parting` has one against it. The succession lists it if no member could bridge that path, and keeps earlier bridges on the same terms.
-A listed bridge leaves once it has carried nothing for the timeout, or 10 s if that is longer.
+A listed bridge stays until a regroup drops it. At first it left once it had carried nothing for the timeout. A tester then lost a commit, since the program had loaded its input for longer than that, with no conveyor.
 
 ## Bridges that are vacated together
 

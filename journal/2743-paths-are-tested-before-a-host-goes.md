@@ -19,7 +19,10 @@ It replaces the rule by which, among up to 32 hosts, all had to answer each othe
 | A host with notice | Its hand-over, after SIGTERM for up to 8 s. In a generation that has failed, the succession |
 | A host that calls `leave()` and hands over | The succession |
 
-The news of a loss never waits for a hand-over's test.
+A host that is paused is not waited for, and counts as no third. The news of a loss never waits for a hand-over's test.
+
+**What failed first.** After two stalls, an agent's connection falls back on small packets. A second eviction then passed the test, in 8 runs of 9. Such a connection now counts as a dead path.
+It does so until it is replaced, so a former bridge's drain may be refused although the path has healed.
 
 **Cost.** Two messages for each host and one report, which fit into the half second in which notices are gathered. If the first host is paused, or has a dead path, all hosts test after 0.5 s.
 

@@ -7,5 +7,6 @@
 **Cause.** Node rank 0 tells all launchers when it ends well, and they then stopped calling the rendezvous. So nobody told its next launcher of the job.
 
 **Fix.** That word counts only while the roster has node rank 0's processes. A job that has gone on without them calls as after any loss.
+A tester then started the rerun before that regroup. So in a job with a directory the word does not count at all, and a launcher calls for as long as its processes go on.
 
 **Test.** `test_a_rerun_finds_it_after_node_rank_0_has_left_it_and_ended_well` in `launcher.test_reruns`.

@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | The only bridge was evicted while the hosts behind it had notice, and their state was lost | Hosts with notice did not count as ends | They do, but not as thirds | `Bridges.NorWhileThoseBehindItHaveYetToHandOver` |
-| One of two bridges was drained while the other's launcher was paused | Only a late third was in doubt | The drain waits for [the test of the paths](../2743-paths-are-tested-before-a-host-goes.md), which that one can't pass | `AgentBesideDeadPaths.IsNotDrainedWhileTheOnlyOtherThirdIsPaused` |
+| One of two bridges was drained while the other's launcher was paused | Only a late third was in doubt | So is one that takes no part in [the test of the paths](../2743-paths-are-tested-before-a-host-goes.md) | `AgentBesideDeadPaths.IsNotDrainedWhileTheOnlyOtherThirdIsPaused` |
 | The only bridge was evicted while the program had no conveyor | Paths that drop large packets were known only from links | The same test | `launcher.test_dead_paths` |
 | An evicted host came back at the next commit, by its own spare | Only a notice kept applicants out | A removed agent refuses them, and its launcher restarts nothing | `test_its_spare_does_not_bring_it_back` in `launcher.test_eviction` |
 

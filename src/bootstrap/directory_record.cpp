@@ -82,20 +82,6 @@ bool could_be_made(const fs::path& path) {
   }
 }
 
-bool has_a_commit(const fs::path& directory) {
-  // A program may give its Checkpoints a subfolder of any name.
-  constexpr int most_levels = 3;
-  std::error_code error;
-  constexpr auto options = fs::directory_options::skip_permission_denied |
-                           fs::directory_options::follow_directory_symlink;
-  for (fs::recursive_directory_iterator entry{directory, options, error}; entry != fs::end(entry);
-       entry.increment(error)) {
-    if (::fnmatch("commit-[0-9]*-*[0-9]", entry->path().filename().c_str(), 0) == 0) return true;
-    if (entry.depth() >= most_levels) entry.disable_recursion_pending();
-  }
-  return false;
-}
-
 }  // namespace
 
 DirectoryRecord::DirectoryRecord(fs::path directory, const std::string& name,
@@ -114,13 +100,27 @@ DirectoryRecord::Finding DirectoryRecord::look() const {
   return errno == ENOENT && could_be_made(path_) ? Finding::no_job_yet : Finding::unknown;
 }
 
+bool DirectoryRecord::has_a_commit() const {
+  // A program may give its Checkpoints a subfolder of any name.
+  constexpr int most_levels = 3;
+  std::error_code error;
+  constexpr auto options = fs::directory_options::skip_permission_denied |
+                           fs::directory_options::follow_directory_symlink;
+  for (fs::recursive_directory_iterator entry{directory_, options, error}; entry != fs::end(entry);
+       entry.increment(error)) {
+    if (::fnmatch("commit-[0-9]*-*[0-9]", entry->path().filename().c_str(), 0) == 0) return true;
+    if (entry.depth() >= most_levels) entry.disable_recursion_pending();
+  }
+  return false;
+}
+
 bool DirectoryRecord::may_be_a_backup() const {
   const auto may_have_the_name = [&](const std::string& entry) {
     return entry.starts_with(prefix_) || entry.find('-') == std::string::npos;
   };
   try {
     return std::ranges::none_of(os::list_folder(path_.parent_path()), may_have_the_name) &&
-           has_a_commit(directory_);
+           has_a_commit();
   } catch (const Error&) {
     return false;
   }

@@ -24,6 +24,7 @@ class DirectoryRecord {
     has_had_a_job
   };
   Finding look() const;
+  bool has_a_commit() const;
   /// Whether the directory has a commit, and no record that gives the name to another command. A
   /// backup need have no more than that.
   bool may_be_a_backup() const;

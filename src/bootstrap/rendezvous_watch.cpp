@@ -52,8 +52,11 @@ void RendezvousWatch::step(Time now, const Roster* running) {
     channel_.reset();
     deadline_ = never;
   }
-  // Node rank 0 may have ended well by leaving a job that goes on.
-  if (running == nullptr || (has_ended_well_ && has_node_zero(*running, config_.layout))) {
+  // Node rank 0 may have ended well by leaving a job that goes on. The roster shows that only after
+  // a regroup, which would be too late to keep a rerun from taking the directory.
+  const bool has_a_directory = config_.node.is_first_start || config_.node.is_rerun;
+  if (running == nullptr ||
+      (has_ended_well_ && !has_a_directory && has_node_zero(*running, config_.layout))) {
     deadline_ = never;
   } else if (deadline_ == never) {
     deadline_ = now + draw_interval(config_.node.node_count);

@@ -134,7 +134,7 @@ class AgentCore {
   Leaving leaving_{context_};
   ThirdRelease third_release_{context_};
   DeadPathWatch dead_paths_{context_};
-  VacantBridge bridging_{context_, dead_paths_};
+  VacantBridge bridging_{context_};
   Admissions admissions_{context_};
   Drain drain_{context_, admissions_};
   Evictor evictor_{context_};

@@ -24,10 +24,6 @@ void DeadPathWatch::repeat_to(AgentId peer, Time now) {
     context_.lineage.send(peer, CarriedLinks{found->second}, now);
 }
 
-bool DeadPathWatch::has_carried_any(Time since) const {
-  return !context_.mesh.paths_served(since).empty() || (gauge_ && !gauge_(since).empty());
-}
-
 void DeadPathWatch::step(Time now) {
   Membership& membership = *context_.membership;
   Report& report = membership.own_report();

@@ -19,8 +19,6 @@ class DeadPathWatch {
   void hear(AgentId third, const CarriedLinks& links);
   /// Sends that agent what it may have missed.
   void repeat_to(AgentId peer, Time now);
-  /// Whether this host has carried an agent's messages or a process's link since that time.
-  bool has_carried_any(Time since) const;
   /// While the agent has members.
   void step(Time now);
   void close_generation() {

@@ -60,6 +60,13 @@ std::optional<std::string> Drain::objection_as_a_bridge(const std::set<AgentId>&
   leavers.insert(known.self);
   AgentSet staying;
   AgentSet late;
+  const auto has_any = [&](PathsTested result) {
+    return std::ranges::count(known.reports.all(), result, &Report::paths_tested) > 0;
+  };
+  // Unless one host could bridge all, any that has not tested its paths by then is paused.
+  const bool is_test_over = !membership.is_path_test_open() &&
+                            has_any(PathsTested::some_in_trouble) &&
+                            !has_any(PathsTested::all_direct);
   for (const int agent : known.possible_heirs().ranks()) {
     const Report& report = known.reports[agent];
     if (companions.contains(context_.electorate().id_of(agent))) {
@@ -67,7 +74,9 @@ std::optional<std::string> Drain::objection_as_a_bridge(const std::set<AgentId>&
     } else if (!report.has_notice && !report.news.ends_the_job()) {
       staying.insert(agent);
     }
-    if (membership.status_of(agent).is_late) late.insert(agent);
+    if (membership.status_of(agent).is_late ||
+        (is_test_over && report.paths_tested == PathsTested::not_yet))
+      late.insert(agent);
   }
   return objection_to_parting(leavers, staying, known, late);
 }

@@ -9,18 +9,16 @@ namespace {
 
 /// For the ends to report their dead paths, and for another bridge to say that it is vacant too.
 constexpr Duration time_to_hear = 400ms;
-/// The links of a new generation have found their thirds by then.
-constexpr Duration time_to_connect = 10s;
-constexpr Duration time_between_looks = 1s;
 
 }  // namespace
 
 void VacantBridge::step(Time now) {
   deadline_ = {};
-  if (context_.membership) used_at_ = now;
   if (context_.processes.has_member()) vacated_at_ = never;
   is_needed_ = !context_.processes.has_member() &&
-               (context_.membership ? is_needed_in_its_generation(now) : is_needed_as_listed(now));
+               (context_.membership
+                    ? is_needed_in_its_generation(now)
+                    : std::ranges::count(context_.roster().bridges, context_.mesh.self().id) > 0);
 }
 
 void VacantBridge::close_generation() {
@@ -60,16 +58,6 @@ bool VacantBridge::is_needed_in_its_generation(Time now) {
   AgentSet self;
   self.insert(known.self);
   return objection_to_parting(self, occupied, known).has_value();
-}
-
-bool VacantBridge::is_needed_as_listed(Time now) {
-  if (std::ranges::count(context_.roster().bridges, context_.mesh.self().id) == 0) return false;
-  if (dead_paths_.has_carried_any(now - time_between_looks)) used_at_ = now;
-  used_at_ = std::min(used_at_, now);
-  // The paths have healed, or another host bridges them.
-  if (now >= used_at_ + std::max(context_.mesh.timeout(), time_to_connect)) return false;
-  deadline_.step_by(now + time_between_looks);
-  return true;
 }
 
 std::vector<AgentId> VacantBridge::bridges_left() const {

@@ -2,16 +2,15 @@
 // paths. The next roster lists it as a bridge. See journal/2742-a-bridge-outlasts-its-processes.md.
 #pragma once
 
-#include "membership/dead_path_watch.hpp"
+#include "membership/agent_context.hpp"
 #include "membership/deadline.hpp"
 
 namespace relay {
 
 class VacantBridge {
  public:
-  /// What these refer to must outlive it.
-  VacantBridge(const AgentContext& context, const DeadPathWatch& dead_paths)
-      : context_(context), dead_paths_(dead_paths) {}
+  /// What it refers to must outlive this.
+  explicit VacantBridge(const AgentContext& context) : context_(context) {}
 
   void step(Time now);
   /// Call while the membership of the old generation still stands.
@@ -24,16 +23,13 @@ class VacantBridge {
 
  private:
   bool is_needed_in_its_generation(Time now);
-  bool is_needed_as_listed(Time now);
 
   AgentContext context_;
-  const DeadPathWatch& dead_paths_;
   Deadline deadline_;
   bool is_needed_ = false;
   /// Those of the generation before. The reports of this one may have yet to tell of them.
   detour::Paths earlier_dead_paths_;
   Time vacated_at_ = never;
-  Time used_at_ = never;
 };
 
 }  // namespace relay

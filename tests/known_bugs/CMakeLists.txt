@@ -90,7 +90,6 @@ add_known_faults(142 P4 3465619013 250 ${signed})
 add_known_faults(142 P4 8200033892 150 ${signed})
 add_known_faults(142 P4 129689 5 --story faults-beside-a-paused-majority --timeout 30)
 add_known_faults(142 P4 4044344462 300 ${signed} --departures --state)
-add_known_faults(142 P4 13571001830000264 600 --silent-cuts)
 add_known_faults(142 P4 2569617725 5 --story thirds-come-and-go)
 add_known_faults(142 P4 584604157942 250 --scale mixed --departures --state --timeout 30)
 add_known_faults(142 P4 733641358787 150 --scale mixed --departures --state --timeout 10 --signing mixed
@@ -103,6 +102,7 @@ add_known_faults(211 P5 2818005986 1000 ${signed})
 # These take hundreds of runs or more to show, so each is one run, which may stay away.
 add_known_seed(142 P4 1984 --story paused-host-under-losses --timeout 3)
 add_known_seed(142 P4 387276048633 ${signed} --departures --state)
+add_known_seed(142 P4 13571001830000264 --silent-cuts)
 
 add_known_seed(211 Accuracy 1 --runs 20 --story cut-beside-refused-calls --timeout 10)
 add_known_seed(1521 P4 1 --story death-behind-a-second-cut --timeout 30 --most-thirds 0)

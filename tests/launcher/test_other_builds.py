@@ -30,6 +30,7 @@ class OtherBuilds(JoiningTest):
         for host in hosts:
             path = self.folder / f"host{host}/program"
             path.parent.mkdir(exist_ok=True)
+            path.unlink(missing_ok=True)
             path.write_bytes(self.build)
             shutil.copymode(self.original, path)
 
@@ -88,7 +89,6 @@ class OtherBuilds(JoiningTest):
     def test_a_replacement_of_another_build_is_tried_only_once(self):
         self.command[2] = self.command[2].replace('exec "$@"', '{ "$@" || kill -ABRT $$; }')
         self.start_job(2, "--restart")
-        (self.folder / "host1/program").unlink()
         self.rebuild(1)
         os.kill(self.hosts[1].children()[0], signal.SIGKILL)
         self.await_failure()

@@ -81,6 +81,13 @@ class AllHostsAreLost(RerunTest):
         self.assert_ends(6)
         self.assertEqual(self.numbers_after("restored"), [(0, 6), (1, 6)])
 
+    def test_a_directory_that_has_a_commit_needs_no_record(self):
+        shutil.rmtree(self.saved / "relay-jobs")
+        (self.saved / "relay-jobs").touch()
+        self.disks.clear()
+        self.launch_all()
+        self.assert_ends(6)
+
     def test_nor_does_another_command_get_the_name(self):
         self.command[-1] += 1
         self.launch_all()
@@ -115,6 +122,22 @@ class TheJobStillRuns(RerunTest):
         wait_until(lambda: "waits for a regroup" in self.hosts[0].errors or
                    STARTS_AGAIN in self.hosts[0].errors, "it has had its answer")
         self.assertNotIn(STARTS_AGAIN, self.hosts[0].errors)
+
+    def test_also_before_the_rest_have_regrouped(self):
+        def start(host):
+            return self.start_node(host, 3, "-n", 1, "--min-nodes", 2, "--startup-timeout", 8,
+                                   "--checkpoint-dir", self.saved, "--resume=any",
+                                   *self.obedient_puppet)
+
+        nodes = [start(host) for host in range(3)]
+        for node, puppet in [(node, node.events("joined", 1)) for node in nodes][:2]:
+            self.order(node, puppet, "leave")
+            self.order(node, puppet, "exit 0")
+            self.assertEqual(node.finish(), 0)
+        first, _ = start(0), start(1)
+        first.events("joined", 1)
+        self.assertNotIn(STARTS_AGAIN, first.errors)
+        first.wait_for_error("still running")
 
     def test_a_rerun_rejoins_it(self):
         self.start_job(3)

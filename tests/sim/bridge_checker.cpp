@@ -77,7 +77,7 @@ bool has_any_pair(const Agents& agents,
 /// may not have been known, so such a host counts as one that stays, but as no third.
 void check_those_taken_along(Stage& stage, const Cohort& last, const Cohort& cohort) {
   const auto calls_leave = [&](const AgentRecord& agent) {
-    return std::ranges::any_of(agent.ranks.ranks(),
+    return std::ranges::all_of(agent.ranks.ranks(),
                                [&](Rank rank) { return cohort.body_of(rank).must_leave; });
   };
   const auto is_taken = [&](const AgentRecord& agent) {
@@ -180,8 +180,10 @@ bool may_be_needed_as_a_bridge(const Stage& stage, const Cohort& cohort, const A
            });
   });
   const PathsThen paths{stage, time};
+  const PathsThen lately{stage, {time.start - timeout, time.end}};
   return has_any_pair(others, [&](const AgentBody* one, const AgentBody* other) {
-    return paths.may_seem_parted(one, other, thirds);
+    return paths.may_seem_parted(one, other, thirds) && !lately.was_dead_throughout(&agent, one) &&
+           !lately.was_dead_throughout(&agent, other);
   });
 }
 

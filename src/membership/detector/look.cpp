@@ -187,6 +187,7 @@ void look_at(PeerState& peer, const wire::Bytes& ping, Time now) {
     peer.status.troubled_at = now;
   probe_for_a_pause(peer, now);
   peer.status.is_told = outbound.is_told();
+  peer.status.has_small_packets = outbound.has_small_packets();
   peer.status.pending_since = peer.status.is_jammed ? never : outbound.unacknowledged_since();
   peer.status.has_lost_a_write =
       now - peer.path.trips.time_to_reply() >= peer.status.pending_since && outbound.is_up() &&

@@ -23,7 +23,7 @@ void Outbound::open(std::unique_ptr<Connection> connection, Time now) {
 void Outbound::choose_packet_size() {
   const bool was_false_start = !writes_.empty() && writes_.front() <= opened_at_;
   false_starts_ = was_false_start ? false_starts_ + 1 : 0;
-  if (was_false_start && false_starts_ % 2 == 0) connection_->use_small_packets();
+  if (has_small_packets()) connection_->use_small_packets();
 }
 
 void Outbound::write(const wire::Bytes& message, Time answered_at, Time now) {

@@ -13,6 +13,7 @@ class Outbound {
   Connection* connection() const { return connection_.get(); }
   bool is_up() const { return connection_ != nullptr; }
   bool has_been_up() const { return opened_at_ != Time{}; }
+  bool has_small_packets() const { return false_starts_ > 0 && false_starts_ % 2 == 0; }
   Time opened_at() const { return opened_at_; }
   bool is_all_acknowledged() const { return writes_.empty(); }
   /// Something may be written without waiting behind anything else.

@@ -56,6 +56,8 @@ struct PeerStatus {
   Time troubled_at{};
   /// What a round trip has lately taken, if that is more than on any fast network.
   Duration latency{};
+  /// What is written to it goes in small packets, since larger ones did not get through.
+  bool has_small_packets = false;
 
   bool is_unreachable() const { return unreachable.has_value(); }
   bool is_absent() const { return is_gone || is_unreachable(); }

@@ -16,7 +16,6 @@ constexpr int thirds_in_a_narrow_round = 3;
 constexpr int most_doublings = 16;
 /// However often it is hurried, only so many rounds are ahead of the steady pace.
 constexpr int rounds_in_a_burst = 8;
-constexpr int cost_of_a_large_round = 4;
 
 Duration steady_interval(const detector::Timing& timing) {
   return std::min<Duration>(500ms, timing.timeout / 16);
@@ -84,9 +83,7 @@ void Search::begin_round(bool full, Time now) {
         ask(members[static_cast<int>((start + seen) * stride % members.size())].id, now) ? 1 : 0;
   if (!is_narrow) passed_ = (passed_ + seen) % members.size();
   last_round_ = now;
-  // A round costs its thirds something for each peer, and in a split every agent wants dozens.
-  const int cost = may_fill_a_link(wanted_.size()) && !full ? cost_of_a_large_round : 1;
-  paid_until_ = std::max(paid_until_, now) + cost * steady_interval(paths_.context.timing);
+  paid_until_ = std::max(paid_until_, now) + steady_interval(paths_.context.timing);
   rounds_ = std::min(rounds_ + 1, most_doublings);
 }
 

@@ -56,7 +56,7 @@ class AgentAmongPeers : public testing::Test {
       const auto message = wire::decode<PeerMessage>(line.sent[read]);
       const auto* const packet = message ? std::get_if<FullPacket>(&message->body) : nullptr;
       if (packet != nullptr && !packet->is_echo && !without_echo.contains(agent))
-        say(agent, FullPacket{.is_echo = true});
+        say(agent, FullPacket{/*is_echo=*/true, packet->padding});
       const auto* const query = message ? std::get_if<SightingQuery>(&message->body) : nullptr;
       if (query == nullptr) continue;
       Sightings answer{query->asked_ticks};

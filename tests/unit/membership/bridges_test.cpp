@@ -146,8 +146,14 @@ TEST_F(AgentBesideDeadPaths, IsNotDrainedWhileTheOnlyOtherThirdIsPaused) {
   say(2, Report{.version = 1, .detoured = set_of({1}), .paths_tested = tested});
   run_for(10s);
   EXPECT_FALSE(ledger.header().recovery.has_notice);
-  say(3, Report{.version = 1, .paths_tested = PathsTested::all_direct});
-  run_for(100ms);
+  EXPECT_FALSE(core.drain().has_notice());
+}
+
+TEST_F(AgentBesideDeadPaths, ButAPauseHoldsUpNoDrainThatPartsNobody) {
+  core.hear(process, Order{.id = 1}, now);
+  for (const int agent : {1, 2})
+    say(agent, Report{.version = 1, .paths_tested = PathsTested::some_in_trouble});
+  run_for(5s);
   EXPECT_TRUE(ledger.header().recovery.has_notice);
 }
 

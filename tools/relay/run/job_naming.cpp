@@ -109,7 +109,7 @@ void JobNaming::record_new_job() const {
     record_in_directory->write();
   } catch (const Error& error) {
     // A job may only read its directory. If it must write, its State says what is wrong.
-    if (may_start_again() && !record_in_directory->may_be_a_backup()) {
+    if (may_start_again() && !record_in_directory->has_a_commit()) {
       throw StartupError(concat("the job did not start, since --resume=any could not start it ",
                                 "again: ", error.what(), ". Mend that, and give the same command"));
     }
