@@ -42,6 +42,11 @@ struct EndlessAdd {
   void operator()(long& /*value*/, const long& /*amount*/) const { spin(); }
 };
 
+struct EndlessSum {
+  long value = 0;
+  EndlessSum& operator+=(const EndlessSum& /*amount*/) { spin(); }
+};
+
 Status use_lists(relay::Job& job) {
   relay::Updates updates{job};
   std::optional<Lists> lists{std::in_place, updates};
@@ -82,6 +87,7 @@ Status commit(relay::Job& job, const std::string& directory) {
 Status call_back(relay::Job& job) {
   relay::Updates updates{job};
   relay::Array<long, EndlessAdd> array{updates, 2};
+  relay::Array<EndlessSum> sums{updates, 2};
   relay::Mailbox<int> single{updates, [](int, relay::Rank) { spin(); }};
   relay::Mailbox<int> batches{
       updates, [](relay::Arrivals<int>) { spin(); }, {.conveyor = {.label = 1}}};
@@ -89,6 +95,7 @@ Status call_back(relay::Job& job) {
   const std::byte item[8]{};
   if (job.rank() == 0) {
     if (way == "operation") array.update(1, 1);
+    if (way == "operator") sums.update(1, {1});
     if (way == "handler") single.send(1, 0);
     if (way == "batch-handler") batches.send(1, 0);
     if (way == "byte-handler") bytes.send(1, item);

@@ -25,7 +25,7 @@ class PauseLimit(unittest.TestCase):
 
     def test_a_busy_loop_in_any_function_of_the_programs_is_a_pause(self):
         self.expect("rank 1 .*pause limit",
-                    "operation", "handler", "batch-handler", "byte-handler", "slice")
+                    "operation", "operator", "handler", "batch-handler", "byte-handler", "slice")
 
 
 if __name__ == "__main__":

@@ -158,6 +158,13 @@ inline constexpr bool is_built_in =
     is_addition<Operation> || is_appending<Operation> || std::same_as<Operation, Min> ||
     std::same_as<Operation, Max> || std::same_as<Operation, Assign>;
 
+/// Add, Min and Max call the value's operators, which may be the program's.
+template <typename Operation, typename Value>
+inline constexpr bool may_run_programs_code =
+    !is_built_in<Operation> ||
+    (!std::is_arithmetic_v<Value> &&
+     (is_addition<Operation> || std::same_as<Operation, Min> || std::same_as<Operation, Max>));
+
 template <typename Operation, typename Result, typename... Parameters>
 concept Returns = std::same_as<std::invoke_result_t<Operation&, Parameters...>, Result>;
 
@@ -170,8 +177,9 @@ concept OperationReturns = Returns<Operation, Result, Value&, const Argument&> |
 template <typename Operation, typename Key, typename Value, typename Argument>
 [[gnu::always_inline]] inline auto operate(Operation& operation, const Key& key, Value& value,
                                            const Argument& argument) {
-  [[maybe_unused]] const std::conditional_t<is_built_in<Plain<Operation>>, int, ProgramsCode>
-      call{};
+  using Call =
+      std::conditional_t<may_run_programs_code<Plain<Operation>, Value>, ProgramsCode, int>;
+  [[maybe_unused]] const Call call{};
   if constexpr (std::invocable<Operation&, Value&, const Argument&>) {
     return operation(value, argument);
   } else {

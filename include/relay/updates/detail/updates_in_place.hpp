@@ -73,6 +73,7 @@ class UpdatesInPlace final : public Holder {
       std::as_const(part_.buffered_table())
           .settled()
           .for_each([&](const Key& key, const auto& /*value*/) {
+            const ProgramsCode placement;
             const Rank owner = part_.place_of(key).owner;
             if (owner != self_) chute_.give_up_for_misplaced_key(owner);
           });
