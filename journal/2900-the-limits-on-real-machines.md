@@ -53,3 +53,14 @@ The second kill came while all cores were full, 3 s into a round, and the first 
 ## 256 machines again, after the mends
 
 The question, written before the run: do the slower probes mend the failing row, and does a drain of 51 hosts still take one regroup, now that paths are tested first?
+
+This job ran 8c9084cf for 8 minutes. All nine rounds were committed, and no table was wrong.
+
+| Fault, in this order | What happened |
+|---|---|
+| One host has 1 Mbit/s, and the first rack is cut off | The 224 were told after 32 to 34 s, the slow one among them, and regrouped 6 s later. **The rack itself was told after 46 to 48 s**, where it had been 31 |
+| SIGTERM to every fifth host, as a commit was ending | **Two regroups, and a round that was 84% done was made again.** The slices stopped after 11 s, and the notice's 15 s ran out during that stop. So that cost depends on when the notice comes, and is not mended |
+| Two racks can't reach each other, and a process is killed | Told after 0.7 to 2.3 s, and restored 11 s later |
+| A rack is cut off for 25 s | A round took 55 s. Nobody was named |
+
+That commit had slowed the search for thirds among many hosts, which put off the rack's verdict. A unit test showed the same, and the slower pace was undone.

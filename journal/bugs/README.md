@@ -600,7 +600,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2632](2632-crash-at-the-only-bridge.md) | A crash at the only bridge parts the other hosts |
 | [2633](2633-bridge-of-a-fresh-cut-is-evicted.md) | The only bridge is removed just after the paths have died |
 | [2634](2634-aborted-program-takes-the-directory.md) | A run that only restores takes the directory from a running job |
-| [2636](2636-change-before-the-first-run-is-repeated.md) | A retry repeats a change between the restore and the first plain phase |
+| [2636](2636-change-before-the-first-run-is-repeated.md) | A retry repeats a change between the restore and the first plain phase (open) |
 | [2637](2637-replacement-mixes-phases.md) | A replacement still adds its first phase to the others' later one (open) |
 | [2638](2638-early-update-turns-the-undo-off.md) | A retry repeats a change between two plain loops (open) |
 | [2640](2640-restore-moves-the-keys-of-other-updates.md) | A restore moves the keys of another `Updates` |
@@ -627,3 +627,14 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2824](2824-rewritten-array-passes-the-table.md) | A rewritten array peaked above the table of a commit's memory |
 | [2825](2825-container-local-to-a-slice.md) | A container that was local to a slice gave "destroyed a conveyor" |
 | [2826](2826-calls-that-slow-with-the-table.md) | Calls that slowed as the table grew |
+| [2716](2716-inner-state-hides-lost-answers.md) | An inner `State` hid that a commit had dropped a gather's answers |
+| [2862](2862-python-sums-wrapped.md) | Python's `all_reduce` and `prefix_sum` wrapped in silence |
+| [2863](2863-a-refusal-blamed-a-sound-file.md) | A process that was refused something blamed a sound file, and aborted the job |
+| [2864](2864-readers-took-quadratic-time.md) | Readers took quadratic time, and `ReadSlices` refused FASTQ with very short lines |
+| [2865](2865-paths-took-twice-its-memory.md) | `Paths` took twice the manual's memory |
+| [2866](2866-a-damaged-byte-failed-the-start.md) | One damaged byte or a reset failed a start |
+| [2867](2867-relay-chaos-followed-a-planted-link.md) | `relay-chaos` followed another user's link |
+| [2868](2868-examples-in-headers-were-never-compiled.md) | The example of `DisjointSets` did not compile |
+| [2869](2869-kmer-refuses-fastq-of-one-letter-lines.md) | `relay-kmer` refuses FASTQ whose qualities pass for records (open) |
+| [2870](2870-bam-with-long-reads-is-one-slice.md) | One process reads all of a BAM file whose header or reads take megabytes (open) |
+| [2901](2901-an-endless-operator-was-never-struck.md) | The pause limit never struck a loop in a value's own operator |

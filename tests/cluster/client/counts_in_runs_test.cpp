@@ -99,6 +99,7 @@ TEST_F(CountsInRuns, ATargetThatPollsAddsUpWhatComesInRuns) {
 }
 
 TEST_F(CountsInRuns, AWalkUnderASmallCapWaitsForAPausedTarget) {
+  deny_scratch_files();
   constexpr Word rounds = 200;
   const Board board{job, 2};
   Counter& added = board.counters()[0];

@@ -128,6 +128,7 @@ TEST_F(Handlers, NoItemOfAnySizeOvertakesOrCutsIntoOneForWhichTheProgramWaits) {
 }
 
 TEST_F(Handlers, FeedingAnEarlierContainerWaitsInsteadOfOverflowing) {
+  deny_scratch_files();
   constexpr Word count = 20'000;
   const relay::UpdateOptions room_for_two{.conveyor = tiny_buffers, .overflow_bytes = 48};
   relay::Array<Word> total{updates, 1, room_for_two};

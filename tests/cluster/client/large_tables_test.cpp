@@ -41,6 +41,7 @@ TEST_F(LargeTables, ApplyEachUpdateOnceAndInOrderWhileTheyGrow) {
 }
 
 TEST_F(LargeTables, AGatherStopsInMidBatchWhenRepliesHaveNoRoom) {
+  deny_scratch_files();
   const Word size = 270'000 * ranks;
   relay::Array<Word> table{updates, size};
   // Room for a few replies, and a batch has a hundred questions or more.

@@ -5,6 +5,7 @@
 #include <gmock/gmock.h>
 
 #include <cstdlib>
+#include <filesystem>
 #include <string>
 
 #include "program_run.hpp"
@@ -22,6 +23,9 @@ class RandomPrograms : public UpdatesScenario {
  protected:
   std::vector<std::string> findings_of(Word seed, PlantedError planted = PlantedError::none) {
     const Program program{seed, job.size()};
+    // With a disk, such a program would never meet `overflow`.
+    const bool lacks_disk = program.has_little_overflow_memory();
+    ::setenv("TMPDIR", lacks_disk ? "/nonexistent" : scratch_folder_.c_str(), /*overwrite=*/1);
     std::vector<std::string> findings = random_program::Run{job, program, planted}.run();
     if (job.failure()) job = job.regroup();
     return findings;
@@ -35,6 +39,9 @@ class RandomPrograms : public UpdatesScenario {
     EXPECT_EQ(fresh.finish(), relay::Status::done);
     return counts.local().values()[0] > 0;
   }
+
+ private:
+  std::string scratch_folder_ = std::filesystem::temp_directory_path();
 };
 
 TEST_F(RandomPrograms, AgreeWithTheModel) {

@@ -58,6 +58,7 @@ TEST_F(SizedItems, ArriveWholeAtEverySizeOfAFewCells) {
 }
 
 TEST_F(SizedItems, AllSendTheLargestToOneTargetWithinTheBound) {
+  deny_scratch_files();
   constexpr std::size_t max_bytes = 1 << 20;
   const auto item = labelled_bytes(max_bytes, 7);
   const std::size_t heap_before = heap_bytes();

@@ -242,6 +242,7 @@ TEST_F(SlowRanks, ATablesBufferAndThreadHandlesAgreeWithTheModel) {
 }
 
 TEST_F(SlowRanks, AHandlersCountsNeedNoRoomForARunUnderACap) {
+  deny_scratch_files();
   const Board handled{job, 1};
   Counter& count = handled.counters()[0];
   Model model{job};
