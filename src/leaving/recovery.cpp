@@ -37,6 +37,13 @@ int regroups_without_progress(const Generation& generation, const Verdict& verdi
   return starts_afresh ? 0 : roster.fruitless_regroups;
 }
 
+/// Nobody is admitted after that for the rest of the call, so it need not use up the regroups.
+void excuse_if_of_a_stray(const Verdict& verdict, Generation& generation, ProgramPlace& place) {
+  if (verdict.cause.detail.find(ProgramPlace::words_for_a_stray) == std::string::npos) return;
+  place.note_stray();
+  generation.has_progressed = true;
+}
+
 /// The lowest survivor speaks for the job, and a process that was left behind for itself.
 bool speaks_of(const Failure& failure, Rank rank) {
   Rank lowest = 0;
@@ -94,11 +101,7 @@ std::optional<Failure> Job::run_with_recovery(const std::function<Status(Job&)>&
       if (speaks) report(options, line);
     };
     const Verdict verdict = generation_->ledger.verdict().value();
-    if (verdict.cause.detail.find(ProgramPlace::words_for_a_stray) != std::string::npos) {
-      custody().place.note_stray();
-      // That comes only once in a call, and must not use up its regroups.
-      generation_->has_progressed = true;
-    }
+    excuse_if_of_a_stray(verdict, *generation_, custody().place);
     const int regroups = regroups_without_progress(*generation_, verdict);
     std::optional<std::string> ending;
     if (!is_orderly(verdict.cause, generation_->roster.begins_with_hand_over))

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <stdexcept>
 #include <utility>
 
 #include "job/custody.hpp"
@@ -82,7 +83,7 @@ Claim Keeper::DiskWriter::find_stray_claim() const {
         written ? is_own(written->writer) || written->writer == store_.resumed_writer
                 : store_.confirmed_phases == 0U;
     return is_as_left ? current : no_claim;
-  } catch (const std::exception&) {
+  } catch (const std::runtime_error&) {
     return no_claim;
   }
 }

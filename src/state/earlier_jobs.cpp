@@ -95,7 +95,7 @@ void require_no_overlooked_commit(const Store& store) {
   const auto has_work_of_nobody = [](const fs::path& folder) {
     return has_work(folder) && Directory{folder}.newest().value_or(WrittenCommit{}).name.empty();
   };
-  if (!store.options.subfolder.empty() || Directory{store.options.directory}.newest() ||
+  if (has_any_subfolder() || Directory{store.options.directory}.newest() ||
       std::ranges::none_of(folders_of_unnamed(store.whole_directory), has_work_of_nobody) ||
       std::ranges::any_of(folders_of_named(store.whole_directory), has_work))
     return;

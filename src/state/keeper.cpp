@@ -179,7 +179,12 @@ bool Keeper::finds_itself_left_behind() {
 }
 
 bool Keeper::finds_a_stray_claim() {
-  const Claim stray = store_->claims.empty() ? no_claim : disk_->find_stray_claim();
+  Claim stray = no_claim;
+  try {
+    if (!store_->claims.empty()) stray = disk_->find_stray_claim();
+  } catch (const std::bad_alloc&) {
+    // The error that has led here then stands.
+  }
   return stray != no_claim && std::exchange(store_->stray_claim, stray) != stray;
 }
 

@@ -2,6 +2,7 @@
 
 #include <linux/limits.h>
 
+#include <atomic>
 #include <string>
 #include <string_view>
 #include <system_error>
@@ -18,6 +19,8 @@ namespace relay::state {
 namespace {
 
 namespace fs = std::filesystem;
+
+std::atomic<bool> was_subfolder_given = false;
 
 fs::path own_folder(const fs::path& directory, const CheckpointOptions& options) {
   if (options.subfolder == ".") return directory;
@@ -85,6 +88,10 @@ bool is_subfolder_of_unnamed(std::string_view name) {
   return name.starts_with(prefix) && os::parse_number<unsigned>(name.substr(prefix.size())) > 1U;
 }
 
+bool has_any_subfolder() {
+  return was_subfolder_given;
+}
+
 void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions options) {
   if (!options.copies) options.copies = os::count_from_environment("RELAY_COPIES");
   if (copies_in(options) < 0) throw MisuseError("the number of copies can't be negative");
@@ -106,6 +113,7 @@ void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions optio
     if (error) throw Error(concat("could not find ", options.directory, ": ", error.message()));
     options.directory = own_folder(store->whole_directory, options);
   }
+  if (!options.subfolder.empty()) was_subfolder_given = true;
   store->options = std::move(options);
 }
 

@@ -22,6 +22,9 @@ void settle_options(const std::shared_ptr<Store>& store, CheckpointOptions optio
 /// In such a one, earlier releases kept the commits of a program's second or later Checkpoints.
 bool is_subfolder_of_unnamed(std::string_view name);
 
+/// Whether any Checkpoints of this process has been given that option.
+bool has_any_subfolder();
+
 /// No two names have one folder. One that is too long for that goes by its checksum.
 std::string folder_of_named(std::string_view name);
 

@@ -43,6 +43,7 @@ add_known_bug_script(1342 hosts/starved_short_threads.sh)
 add_known_bug_script(2630 state/argument_comes_from_a_later_state.sh)
 add_known_bug_script(2631 state/value_changed_after_a_call_is_lost.sh)
 add_known_bug_script(2821 memory/read_after_a_walk_moves_entries.sh)
+add_known_bug_script(2717 memory/commit_of_slices_doubles.sh)
 # It needs the machine to itself.
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON LABELS campaign)

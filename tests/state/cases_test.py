@@ -164,6 +164,13 @@ class Fence(CaseTest):
         self.phases(3)
         self.assert_gives_way_to_a_live_job("WAIT_TO_PUBLISH")
 
+    def test_but_is_written_again_if_that_job_has_ended_without_a_commit(self):
+        self.phases(3)
+        with self.held_job(1, 4, "WAIT_TO_PUBLISH") as later:
+            self.assertEqual(self.phases(0), ["restored 3"])
+        self.assertEqual(later, ["restored 4"])
+        self.assertEqual(self.phases(0), ["restored 4"])
+
     def test_another_program_does_not_stop_the_job(self):
         with self.held_job(1, 4, "WAIT_IN_PHASE_3") as later:
             lines = lines_of(1, "narrow", self.directory, "container")
@@ -549,6 +556,8 @@ class EarlierJobs(CaseTest):
     def test_any_does_not_pass_over_a_commit_that_only_lacks_the_name(self):
         self.stages(3)
         self.assert_refused("without a name.*subfolder", 4, "a", RELAY_RESUME="any")
+        self.assertEqual(self.stages(0, "c", "a:.", RELAY_RESUME="any"),
+                         ["restored 0", "restored 3"])
         self.assertEqual(self.stages(4, "a:.", RELAY_RESUME="any"), ["restored 3"])
         self.assertEqual(self.stages(1, "b", RELAY_RESUME="any"), ["restored 0"])
 

@@ -117,8 +117,8 @@ class Witness(HalfTest):
 
     def test_so_do_slices_that_wait_for_an_answer_or_have_a_combiner(self):
         for way in ["asked", "own"]:
-            self.assert_gives(f"witnessed {way}", 50 * SLICES, LOSSES=1, most_made=SLICES - 10)
-        log = self.tell("witnessed own-by-size", LOSSES=1).stderr
+            self.assert_gives(f"in-turns {way}", 50 * SLICES, LOSSES=1, most_made=SLICES - 10)
+        log = self.tell("in-turns own-by-size", LOSSES=1).stderr
         self.assertIn("gives other updates now", log)
 
     def test_a_container_that_is_new_in_the_phase_keeps_nothing_of_it(self):

@@ -14,7 +14,6 @@
 #include <new>
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "../../support/call_closure.hpp"
@@ -109,23 +108,14 @@ class Attempt {
     relay::HashMap<Word, Word, relay::Combining<relay::Add>> combined{updates_,
                                                                       {.name = "combined"}};
     relay::Mailbox<Word> mail{updates_, [&](Word key, relay::Rank) { counts.add(key, 1); }};
-    relay::Combiner<Word, Word> own{updates_, [&](Word key, Word sum) { counts.add(key, sum); }};
-    bool is_answered = false;
-    relay::Mailbox<char> answers{updates_, [&](char, relay::Rank) { is_answered = true; }};
-    relay::Mailbox<int> questions{updates_, [&](int, relay::Rank from) { answers.send(from, 0); }};
     relay::State state{checkpoints_, updates_};
     const Word shift = variant_.ends_with("by-size") ? job_.size() * 500 : 0;
     resume(state, 0, [&](Word slice) {
-      if (variant_.starts_with("asked")) {
-        questions.send(0, 0);
-        while (!std::exchange(is_answered, false) && !updates_.failure()) updates_.serve();
-      }
       relay::ThreadHandle handle{counts};
       for (Word place = 0; place < 50; ++place) {
         const Word key = (slice * 50 + place + shift) % (50 * slices);
         if (variant_.starts_with("array")) array.add(key, 1);
-        if (variant_.starts_with("map") || variant_.starts_with("asked")) counts.add(key, 1);
-        if (variant_.starts_with("own") && !own.absorb(key, 1)) counts.add(key, 1);
+        if (variant_.starts_with("map")) counts.add(key, 1);
         if (variant_.starts_with("combined")) combined.add(key, 1);
         if (variant_.starts_with("mail")) mail.send(counts.owner(key), key);
         if (variant_.starts_with("handle")) place == 0 ? counts.add(key, 1) : handle.add(key, 1);
@@ -137,6 +127,26 @@ class Attempt {
     counts.local().for_each(count);
     combined.local().for_each(count);
     report(sum(once));
+  }
+
+  /// The same for slices that wait for an answer, or send through a combiner.
+  void witnessed_in_turns() {
+    Map counts{updates_};
+    relay::Combiner<Word, Word> own{updates_, [&](Word key, Word sum) { counts.add(key, sum); }};
+    bool is_answered = true;
+    relay::Mailbox<char> answers{updates_, [&](char, relay::Rank) { is_answered = true; }};
+    relay::Mailbox<int> questions{updates_, [&](int, relay::Rank from) { answers.send(from, 0); }};
+    relay::State state{checkpoints_, updates_};
+    const Word shift = variant_.ends_with("by-size") ? job_.size() * 500 : 0;
+    resume(state, 0, [&](Word slice) {
+      is_answered = variant_ != "asked";
+      if (!is_answered) questions.send(0, 0);
+      while (!is_answered && !updates_.failure()) updates_.serve();
+      for (Word key = slice * 50 + shift; key < slice * 50 + shift + 50; ++key) {
+        if (!own.absorb(key, 1)) counts.add(key, 1);
+      }
+    });
+    report(total(counts.local()));
   }
 
   /// Updates of a thread handle pass the witness, into containers that the commit has no start of.
@@ -439,6 +449,7 @@ int run(relay::Job& job, relay::Checkpoints& checkpoints, const std::string& sto
       {"witnessed", &Attempt::witnessed},
       {"witnessed-later", &Attempt::witnessed_later},
       {"cramped", &Attempt::cramped},
+      {"in-turns", &Attempt::witnessed_in_turns},
       {"spread", &Attempt::spread},
       {"constant", &Attempt::constant},
       {"repeated", &Attempt::repeated}};
