@@ -10,3 +10,5 @@
 | An evicted host came back at the next commit, by its own spare | Only a notice kept applicants out | A removed agent refuses them, and its launcher restarts nothing | `test_its_spare_does_not_bring_it_back` in `launcher.test_eviction` |
 
 **Cost.** A host that was dropped by `--short-timeout` loses its spares too. Its launcher can rejoin.
+
+**What stays.** A host that is evicted behind a cut, and misses a second regroup too, never hears why it is out. Its spare can still be admitted.

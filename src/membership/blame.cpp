@@ -161,6 +161,8 @@ AgentSet ends_to_drop(const DeadLinks& links, const ReportTable& reports,
     if (reports[agent].has_notice) cost.with_notice.insert(agent);
     if (!reports[agent].has_notice && !cost.vacant.contains(agent)) cost.heirs.insert(agent);
   }
+  // An end that depends on hosts without processes is the likelier to be lost later.
+  cost.suspect.merge(stranded_ends(links, reports, electorate.everyone() - named - cost.vacant));
   for (const auto& [end, other_ends] : links) cost.detours[end] = reports[end].detoured.count();
   if (cost.with_notice.empty()) cost.heirs = {};
   return cover(links, cost);

@@ -52,13 +52,6 @@ std::optional<std::string> objection_to_parting(const AgentSet& leavers, const A
                 ". Mend their path, or drain one of them first");
 }
 
-bool have_a_path_without_a_third(const AgentSet& staying, const Findings& known) {
-  // It stands for a host that reaches all.
-  AgentSet outsider;
-  outsider.insert(known.electorate.size());
-  return !paths_left_open(with_the_reported({}, known), staying, outsider, staying).empty();
-}
-
 AgentSet hosts_to_take_along(const AgentSet& leavers, const AgentSet& staying,
                              const Findings& known) {
   const DeadLinks dead = with_the_reported({}, known);

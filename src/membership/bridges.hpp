@@ -23,7 +23,4 @@ std::optional<std::string> objection_to_parting(const AgentSet& leavers, const A
 AgentSet hosts_to_take_along(const AgentSet& leavers, const AgentSet& staying,
                              const Findings& known);
 
-/// Whether two that are `staying` have a dead path that no other of them could bridge.
-bool have_a_path_without_a_third(const AgentSet& staying, const Findings& known);
-
 }  // namespace relay

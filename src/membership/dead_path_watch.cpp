@@ -33,6 +33,14 @@ void DeadPathWatch::step(Time now) {
        exceeds(report.done, {}) || context_.processes.have_progressed()))
     linked_at_ = now;
   if (now >= next_reading_) read_gauge(now);
+  // Not every path has met a large packet, so those that it has carried may be only some of the
+  // dead paths. An empty packet from a vacant host has the rest test theirs.
+  const auto has_links = [](const auto& told) { return !told.second.empty(); };
+  if (report.cause && !context_.processes.has_member() && std::ranges::any_of(told_, has_links) &&
+      !std::exchange(has_asked_for_a_test_, true)) {
+    for (const int agent : context_.electorate().everyone().ranks())
+      membership.send(agent, FullPacket{}, now);
+  }
   const bool may_any_go =
       report.cause || !membership.lost().empty() ||
       std::ranges::any_of(membership.known().reports.all(), &Report::has_notice);

@@ -24,7 +24,7 @@ class DeadPathWatch {
   void close_generation() {
     next_reading_ = {};
     opened_at_ = never;
-    has_failed_ = false;
+    has_failed_ = has_asked_for_a_test_ = false;
   }
 
  private:
@@ -42,6 +42,7 @@ class DeadPathWatch {
   Time next_reading_{};
   Time opened_at_ = never;
   bool has_failed_ = false;
+  bool has_asked_for_a_test_ = false;
   /// Links end with their generation. This is the last time at which any were known to stand.
   Time linked_at_{};
   /// What each end has last been told.

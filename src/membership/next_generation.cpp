@@ -50,8 +50,9 @@ std::vector<AgentId> choose_bridges(const Findings& known, const Wishes& wishes,
   AgentSet vacant;
   for (const int agent : (known.staying - known.to_remove).ranks())
     (succession.lost.includes(known.electorate.ranks_of(agent)) ? vacant : occupied).insert(agent);
-  if ((vacant.empty() && wishes.bridges.empty()) || !have_a_path_without_a_third(occupied, known))
-    return {};
+  // Some dead paths may be unknown, so an earlier bridge stays while any is known.
+  const auto has_a_dead_path = [&](int agent) { return !known.report_of(agent).detoured.empty(); };
+  if (std::ranges::none_of(occupied.ranks(), has_a_dead_path)) return {};
   std::vector<AgentId> bridges = wishes.bridges;
   for (const int agent : vacant.ranks()) {
     AgentSet one;

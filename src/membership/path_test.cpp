@@ -39,6 +39,9 @@ AgentSet PathTest::those_that_stay() const {
   for (const int agent : (known_.electorate.everyone() - known_.gone - known_.left).ranks()) {
     const Report& report = known_.report_of(agent);
     if (report.has_notice || report.news.ends_the_job()) leavers.insert(agent);
+    if (askers_.contains(agent) && troubled_.contains(agent) &&
+        known_.lost.includes(known_.electorate.ranks_of(agent)))
+      leavers.insert(agent);
     for (const RemovalRequest& request : report.requests) leavers.merge(request.agents);
   }
   if (leavers.empty()) return {};

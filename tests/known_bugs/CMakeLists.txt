@@ -101,7 +101,7 @@ add_known_faults(211 Accuracy 1005224656 400 --story faults-beside-a-paused-majo
 add_known_faults(211 P5 2818005986 1000 ${signed})
 # These take hundreds of runs or more to show, so each is one run, which may stay away.
 add_known_seed(142 P4 1984 --story paused-host-under-losses --timeout 3)
-add_known_seed(142 P4 387276048633 ${signed} --departures --state)
+add_known_seed(142 P4 210 --like 387276048633 ${signed} --departures --state)
 add_known_seed(142 P4 13571001830000264 --silent-cuts)
 
 add_known_seed(211 Accuracy 1 --runs 20 --story cut-beside-refused-calls --timeout 10)

@@ -167,6 +167,15 @@ TEST_F(AgentBesideDeadPaths, TellsWhichEndOfADeadLinkMostThirdsCannotReach) {
   EXPECT_EQ(last_report().cut_off, set_of({0, 2}));
 }
 
+TEST_F(AgentBesideDeadPaths, TestsItsPathsIfAVacantThirdAsks) {
+  say(3, Report{.version = 1, .cause = crash_cause(), .exited = set_of({3})});
+  run_for(100ms);
+  EXPECT_TRUE(out[1]->all<FullPacket>().empty());
+  say(3, FullPacket{});
+  run_for(100ms);
+  EXPECT_EQ(out[1]->all<FullPacket>().size(), 1U);
+}
+
 TEST_F(AgentBesideDeadPaths, WaitsOnlySoLongForTheTestIfItMustGo) {
   core.give_notice(now);
   run_for(7s);
