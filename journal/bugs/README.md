@@ -639,3 +639,8 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2870](2870-bam-with-long-reads-is-one-slice.md) | One process reads all of a BAM file whose header or reads take megabytes (open) |
 | [2901](2901-an-endless-operator-was-never-struck.md) | The pause limit never struck a loop in a value's own operator |
 | [2717](2717-commit-of-slices-doubles-after-a-restore.md) | After a restore, a commit of slices holds each container that they touch twice (open) |
+| [2910](2910-inner-state-in-a-loop-hides-lost-answers.md) | In a loop around `commit()`, an inner `State` hides that a gather's answers are lost (open) |
+| [2911](2911-bridge-goes-before-its-paths-are-known.md) | The only bridge goes before the paths that need it are known to be dead (open) |
+| [2912](2912-evicted-host-keeps-its-spare.md) | An evicted host that misses a later regroup keeps its spare (open) |
+| [2913](2913-drain-is-refused-beside-a-vacant-bridge.md) | Beside a bridge without processes, the drain of another host is refused (open) |
+| [2914](2914-notice-runs-out-during-a-stop.md) | A notice that runs out while a phase is stopping loses its slices (open) |

@@ -46,6 +46,9 @@ add_known_bug_script(2630 state/argument_comes_from_a_later_state.sh)
 add_known_bug_script(2631 state/value_changed_after_a_call_is_lost.sh)
 add_known_bug_script(2821 memory/read_after_a_walk_moves_entries.sh)
 add_known_bug_script(2717 memory/commit_of_slices_doubles.sh)
+add_known_bug_script(2911 hosts/bridge_crashes_as_paths_die.sh)
+add_known_bug_script(2912 hosts/evicted_host_keeps_its_spare.sh)
+add_known_bug_script(2913 hosts/drain_beside_a_vacant_bridge.sh)
 # It needs the machine to itself.
 set_tests_properties(known_bugs.65-many_agents_told_late
                      PROPERTIES RUN_SERIAL ON LABELS campaign)
@@ -77,6 +80,8 @@ if(TARGET relay_python)
   add_known_bug_with_python(2638 state/value_is_changed_twice)
   add_known_bug_with_python(2636 state/change_before_the_first_run_is_repeated)
   add_known_bug_with_python(2637 launcher/replacement_mixes_phases)
+  add_known_bug_with_python(2910 state/inner_state_hides_lost_answers)
+  add_known_bug_with_python(2914 launcher/notice_runs_out_during_a_stop)
 endif()
 
 function(add_known_seed number rule seed)
