@@ -639,3 +639,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2870](2870-bam-with-long-reads-is-one-slice.md) | One process reads all of a BAM file whose header or reads take megabytes (open) |
 | [2901](2901-an-endless-operator-was-never-struck.md) | The pause limit never struck a loop in a value's own operator |
 | [2717](2717-commit-of-slices-doubles-after-a-restore.md) | After a restore, a commit of slices holds each container that they touch twice (open) |
+| [2902](2902-three-mends-refused-right-programs.md) | Three mends turned right programs away |

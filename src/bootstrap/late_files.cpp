@@ -77,6 +77,7 @@ struct Registry {
   /// By their paths. Only the join shows which of them stay open.
   std::map<std::string, Library> seen_early;
   std::uint64_t loads_seen_early = 0;
+  bool is_newcomer = false;
   fs::path first_working_folder = real_path("/proc/self/cwd");
   fs::path program_folder = real_path("/proc/self/exe").parent_path();
   std::string unknown_module;
@@ -127,6 +128,7 @@ bool is_made_by_this_run(const Library& library) {
 }
 
 void look_for_libraries_that_may_close() {
+  if (registry()->is_newcomer) return;
   std::uint64_t loads = registry()->loads_seen_early;
   std::vector<Library> libraries = own_libraries_if_changed(loads);
   std::erase_if(libraries, is_made_by_this_run);
@@ -177,6 +179,10 @@ void note_unknown_module(const std::string& name, const std::string& path) {
 
 void name_library(const std::string& path, const std::string& name) {
   registry()->names_of_libraries.try_emplace(path, name);
+}
+
+void note_late_arrival() {
+  registry()->is_newcomer = true;
 }
 
 void note_open_libraries() noexcept {

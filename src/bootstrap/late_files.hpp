@@ -27,6 +27,9 @@ void name_library(const std::string& path, const std::string& name);
 /// For libraries that may be closed before the next comparison. The dlclose() of a program that is
 /// linked with Relay calls it. Without the memory for that, they go unnoticed.
 void note_open_libraries() noexcept;
+/// For a newcomer, which then notes no such library: it can't tell which the job has made. Its
+/// catch-up has compared the files of those that the job knows.
+void note_late_arrival();
 
 /// Returns what this process has loaded so far. Whatever follows the first call is late. Throws
 /// MisuseError after note_unknown_module().

@@ -45,6 +45,7 @@ bool Process::is_inherited() const {
 std::shared_ptr<Generation> Process::join() {
   auto generation = await_admission(enrol());
   first_generation_ = generation->roster.generation;
+  if (first_generation_ > 0) bootstrap::note_late_arrival();
   pause_limit_ = pause_limit_from(generation->roster.pause_limit_ms());
   if (pause_limit_) detail::OwnWork::watch();
   if (timeouts_.pause_limit && (!pause_limit_ || *pause_limit_ > *timeouts_.pause_limit + 1ms)) {

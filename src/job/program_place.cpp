@@ -1,5 +1,6 @@
 #include "job/program_place.hpp"
 
+#include <algorithm>
 #include <span>
 #include <utility>
 
@@ -21,9 +22,9 @@ void ProgramPlace::end_call() {
 bool ProgramPlace::note_conveyor() {
   if (is_in_hand_over) return true;
   has_worked_ = true;
-  const Site demand = std::exchange(demand_of_others_, anywhere);
-  follows_work_ |= demand != anywhere;
-  return demand == anywhere || demand == site_;
+  const std::vector<Site> demands = std::exchange(demands_of_others_, {});
+  follows_work_ |= !demands.empty();
+  return demands.empty() || std::ranges::count(demands, site_) > 0;
 }
 
 }  // namespace relay

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <set>
 #include <string_view>
+#include <vector>
 
 namespace relay {
 
@@ -35,8 +36,10 @@ class ProgramPlace {
     return demand() != anywhere && (is_repeated_ || has_met_stray_);
   }
 
-  /// For a catch-up, with the demand of the others.
-  void hear(Site demand) { demand_of_others_ = has_worked_ ? anywhere : demand; }
+  /// For a catch-up, with the demands of the others, which may be in several calls.
+  void hear(const std::vector<Site>& demands) {
+    demands_of_others_ = has_worked_ ? std::vector<Site>{} : demands;
+  }
   /// For one of the program's. Returns false if it is a newcomer's first, and in another place.
   bool note_conveyor();
 
@@ -46,7 +49,7 @@ class ProgramPlace {
  private:
   std::set<Site> earlier_sites_;
   Site site_ = anywhere;
-  Site demand_of_others_ = anywhere;
+  std::vector<Site> demands_of_others_;
   bool has_worked_ = false;
   bool follows_work_ = false;
   bool is_repeated_ = false;

@@ -223,7 +223,7 @@ HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool i
     learn_from(estate, *store);
   }
   take_news(custody, will.news);
-  custody.place.hear(will.place);
+  custody.place.hear(will.places);
   for (const std::uint64_t label : will.labels) custody.note_label(label);
 
   for (const Estate& estate : will.estates) {

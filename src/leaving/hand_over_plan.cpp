@@ -177,7 +177,10 @@ HandOverPlan plan_hand_over(std::span<const Holdings> by_rank, const MergedRepor
   plan.will.has_any_declined = std::ranges::any_of(by_rank, &Holdings::has_no_room);
   const auto count_labels = [](const Holdings& holdings) { return holdings.labels.size(); };
   plan.will.labels = std::ranges::max_element(by_rank, {}, count_labels)->labels;
-  plan.will.place = std::ranges::max_element(by_rank, {}, &Holdings::place)->place;
+  for (const Holdings& holdings : by_rank) {
+    if (holdings.place != 0 && std::ranges::count(plan.will.places, holdings.place) == 0)
+      plan.will.places.push_back(holdings.place);
+  }
   plan.will.may_leavers_stay = may_leavers_stay(by_rank);
   plan.will.outcome = judge(by_rank, sites.nodes, could_inherit, plan.will);
   // The few that have room would get everything, for leavers that then stay.

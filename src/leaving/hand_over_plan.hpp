@@ -102,13 +102,13 @@ struct HandOverPlan {
     bool has_any_declined = false;
     /// The most that any has in its Custody.
     std::vector<std::uint64_t> labels = {};
-    /// Where newcomers must be.
-    std::uint64_t place = 0;
+    /// A newcomer must be in one of these, if there are any.
+    std::vector<std::uint64_t> places = {};
     bool may_leavers_stay = false;
 
     static auto fields(auto& self) {
       return std::tie(self.outcome, self.news, self.estates, self.leavers, self.has_any_declined,
-                      self.labels, self.place, self.may_leavers_stay);
+                      self.labels, self.places, self.may_leavers_stay);
     }
   };
 

@@ -11,6 +11,19 @@
 #include "state/earlier_jobs.hpp"
 
 namespace relay::state {
+namespace {
+
+/// A program may have thousands of Checkpoints. A job that finds an old claim unlocked takes it
+/// only if this one has not committed there. The first stands for all of the launcher's.
+void release_old_claims(const Custody& custody) {
+  constexpr std::ptrdiff_t most_held = 16;
+  for (std::ptrdiff_t old = 0; old < std::ssize(custody.stores) - most_held; ++old) {
+    const std::shared_ptr<Store> store = custody.stores[old].lock();
+    if (store && store->options.directory != custody.first_launch_directory) store->held_claim = {};
+  }
+}
+
+}  // namespace
 
 using detail::decode;
 using detail::encode;
@@ -147,6 +160,7 @@ void Keeper::DiskWriter::settle_claim(const TakeOver& order) {
   }
   store_.claims = {claim_};
   store_.held_claim = job_.rank() == 0 ? directory_->hold_claim(claim_) : os::Descriptor{};
+  release_old_claims(job_.custody());
   store_.directory_proof = DirectoryProof::proven;
   std::string& first = job_.custody().first_launch_directory;
   if (store_.has_launch_directory && first.empty()) first = directory_->path().string();

@@ -24,13 +24,15 @@ class Pip(unittest.TestCase):
         if oldest:
             least = re.search(r'requires-python = ">=(.*)"', (SOURCE / "pyproject.toml").read_text())
             self.assertIn(f"Python {least[1]}.", user.run(oldest, "--version"))
-        user.run(oldest or sys.executable, "-m", "venv", "--system-site-packages", venv)
+        # An old Python would bring a setuptools that hides the newer one.
+        user.run(oldest or sys.executable, "-m", "venv", "--system-site-packages", venv,
+                 *(["--without-pip"] if oldest else []))
         user.run("env", "-C", checkout, venv / "bin/python", "-c",
                  f"from setuptools import build_meta; build_meta.build_sdist('{user.home}')")
         example = shutil.copy(checkout / "examples/histogram.py", user.home)
         shutil.rmtree(checkout)
         [sdist] = user.home.glob("*.tar.gz")
-        user.run(venv / "bin/pip", "install", "--no-build-isolation", "--no-index", sdist,
+        user.run(venv / "bin/python", "-m", "pip", "install", "--no-build-isolation", "--no-index", sdist,
                  CXX="clang++", CMAKE_ARGS="-DRELAY_WARNINGS_AS_ERRORS=ON")
 
         output = user.run("relay", "run", "-n", "4", "--emulate-nodes", "2", "python", example,

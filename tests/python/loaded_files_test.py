@@ -51,6 +51,23 @@ def weight(path="./libweight.so"):
     _ctypes.dlclose(library._handle)
     return found
 """
+# Rank 1 is killed in phase 1, and rank 2 in phase 2.
+REMADE_KERNEL = """
+import os, shutil
+checkpoints = relay.Checkpoints()
+def count(job):
+    updates = relay.Updates(job)
+    for phase in relay.State(checkpoints, updates).phases(4):
+        if os.path.exists("kernel.so"):
+            weight("./kernel.so")
+        shutil.copy(kernels[phase % 2], "kernel.so")
+        if job.rank == phase == job.generation + 1 < 3:
+            os.kill(os.getpid(), 9)
+    return job.size
+size = job.run_with_recovery(count)
+if job.rank == 0:
+    print(size)
+"""
 # Hosts have it in different folders of their search paths.
 LAZY_MODULE = """
 import importlib.util as util, os, sys
@@ -201,6 +218,12 @@ class AfterTheJoin(LoadedFilesTest):
         makes = ("import relay, shutil\nshutil.copy('libweight.so', 'kernel.so')\n"
                  "weight.__defaults__ = ('./kernel.so',)\nweight()\n")
         ran = self.launch(CLOSED_LIBRARY + makes + JOIN + CALM + COMMITS, [1, 2])
+        self.assertEqual(ran.stdout, "3\n", ran.stderr)
+
+    def test_so_may_those_that_replacements_find_from_different_phases(self):
+        kernels = [str(programs.program(f"libweight-{weight}.so")) for weight in (1, 2)]
+        script = JOIN + CLOSED_LIBRARY + f"kernels = {kernels}\n" + REMADE_KERNEL
+        ran = self.launch(script, [1, 1, 1], "--restart")
         self.assertEqual(ran.stdout, "3\n", ran.stderr)
 
     def test_files_of_one_name_may_differ_if_they_are_asked_for_by_their_paths(self):

@@ -27,6 +27,37 @@ def count_after_earlier_work(is_in_recovery, newcomers_skip):
     return job.run_with_recovery(lambda job: count(job, 100))
 
 
+def replace_a_worker_beside_a_lead(is_lead_first):
+    def work(job):
+        if job.generation == 0 and job.rank == 2:
+            os.kill(os.getpid(), signal.SIGKILL)
+        return relay.Collectives(job).all_reduce(1)
+
+    job = relay.Job.join()
+    if job.generation == 0:
+        relay.Collectives(job).barrier()
+    if (job.rank == 0) == is_lead_first:
+        return job.run_with_recovery(work)
+    return job.run_with_recovery(work)
+
+
+def count_descriptors_of_many_stages():
+    def stage(job):
+        updates = relay.Updates(job)
+        counts = relay.Array(updates, 4)
+        for _ in relay.State(checkpoints, updates).phases(1):
+            counts.add(0, 1)
+
+    job = relay.Job.join()
+    stages = [relay.Checkpoints(name=f"stage{number}", directory=folder / f"saved{number}")
+              for number in range(60)]
+    open_files = []
+    for checkpoints in stages:
+        job.run_with_recovery(stage)
+        open_files.append(len(os.listdir("/proc/self/fd")))
+    return open_files
+
+
 def lose_one_in_each_generation(is_in_inner_call):
     def step(job, is_fatal):
         relay.Collectives(job).barrier()
@@ -60,6 +91,18 @@ class Newcomers(unittest.TestCase):
 
     def test_one_that_begins_with_earlier_work_adds_none_of_it(self):
         self.assert_gives(False, [3, 300])
+
+    def test_one_may_be_in_the_call_of_any_of_the_others(self):
+        for is_lead_first in (True, False):
+            outcome = run(replace_a_worker_beside_a_lead, is_lead_first, processes=3, nodes=3,
+                          flags=["--restart"])
+            self.assertEqual((outcome.status, outcome.results.get(0)), (0, 3), outcome)
+
+
+class ManyStages(unittest.TestCase):
+    def test_those_that_are_long_done_keep_no_descriptor(self):
+        open_files = run(count_descriptors_of_many_stages, processes=1, nodes=1).results[0]
+        self.assertLess(min(open_files[-5:]), max(open_files[20:25]) + 10, open_files)
 
 
 class InnerCalls(unittest.TestCase):
