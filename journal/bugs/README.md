@@ -644,3 +644,4 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2912](2912-evicted-host-keeps-its-spare.md) | An evicted host that misses a later regroup keeps its spare (open) |
 | [2913](2913-drain-is-refused-beside-a-vacant-bridge.md) | Beside a bridge without processes, the drain of another host is refused (open) |
 | [2914](2914-notice-runs-out-during-a-stop.md) | A notice that runs out while a phase is stopping loses its slices (open) |
+| [2902](2902-three-mends-refused-right-programs.md) | Three mends turned right programs away |
