@@ -93,7 +93,7 @@ describes a design that has been replaced, and still tells what was tried. The f
 
 ## Independent checks
 
-Each record is by a model that had written none of the code: [the tests that changed with kept starts and budgets](verification/changed-tests-for-kept-starts-and-budgets.md), [the changed fault tests](verification/changed-fault-tests.md), [the checks around bugs 1000 to 1133](verification/fixes-of-lost-commits.md), [the checks around bugs 800 to 963](verification/fixes-of-wrong-answers.md), [the promises, traced](verification/promises-traced.md), [the promises with counts](verification/promises-with-counts.md), [the promises with joins](verification/promises-with-joins.md), [the promises with notices](verification/promises-with-notices.md), [the promises with parity](verification/promises-with-parity.md), [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md), [the ten rules again](verification/the-ten-rules-again.md), [a third attack](verification/third-attack.md), [threads and refusals again](verification/threads-and-refusals-again.md), [the last features](verification/last-features.md), [the tests that changed for links that heal](verification/changed-tests-for-healing-links.md), [the promises with detours](verification/promises-with-detours.md), [the changed tests of state and launchers](verification/changed-tests-of-state-and-launchers.md), [the promises with thirds](verification/promises-with-thirds.md), [the tests that changed for chains and slices](verification/changed-tests-for-chains-and-slices.md), [the promises with chains](verification/promises-with-chains.md), [the promises with leaving](verification/promises-with-leaving.md), [the same after the last fixes](verification/promises-with-leaving-again.md), [leads that led to no fix](verification/leads-on-launchers.md), [programs of the last release](verification/programs-of-the-last-release.md), [the promises at the release](verification/promises-at-the-release.md), [upgrades and unattended running](verification/upgrades-and-unattended-running.md), [the last changes](verification/the-last-changes.md), [the closing checks](verification/closing-checks.md), [the promises after the last fixes](verification/promises-after-the-last-fixes.md).
+Each record is by a model that had written none of the code: [the tests that changed with the mends of hangs and limits](verification/changed-tests-for-hangs-and-limits.md), [the tests that changed with kept starts and budgets](verification/changed-tests-for-kept-starts-and-budgets.md), [the changed fault tests](verification/changed-fault-tests.md), [the checks around bugs 1000 to 1133](verification/fixes-of-lost-commits.md), [the checks around bugs 800 to 963](verification/fixes-of-wrong-answers.md), [the promises, traced](verification/promises-traced.md), [the promises with counts](verification/promises-with-counts.md), [the promises with joins](verification/promises-with-joins.md), [the promises with notices](verification/promises-with-notices.md), [the promises with parity](verification/promises-with-parity.md), [commits](verification/commits.md), [exit codes](verification/exit-codes.md), [job names](verification/job-names.md), [kmer refusals](verification/kmer-refusals.md), [lists](verification/lists.md), [the promises](verification/promises.md), [python and threads](verification/python-and-threads.md), [statistics](verification/statistics.md), [stored types and formats](verification/stored-types-and-formats.md), [the ten rules again](verification/the-ten-rules-again.md), [a third attack](verification/third-attack.md), [threads and refusals again](verification/threads-and-refusals-again.md), [the last features](verification/last-features.md), [the tests that changed for links that heal](verification/changed-tests-for-healing-links.md), [the promises with detours](verification/promises-with-detours.md), [the changed tests of state and launchers](verification/changed-tests-of-state-and-launchers.md), [the promises with thirds](verification/promises-with-thirds.md), [the tests that changed for chains and slices](verification/changed-tests-for-chains-and-slices.md), [the promises with chains](verification/promises-with-chains.md), [the promises with leaving](verification/promises-with-leaving.md), [the same after the last fixes](verification/promises-with-leaving-again.md), [leads that led to no fix](verification/leads-on-launchers.md), [programs of the last release](verification/programs-of-the-last-release.md), [the promises at the release](verification/promises-at-the-release.md), [upgrades and unattended running](verification/upgrades-and-unattended-running.md), [the last changes](verification/the-last-changes.md), [the closing checks](verification/closing-checks.md), [the promises after the last fixes](verification/promises-after-the-last-fixes.md).
 
 [Clients and keys at their limits](verification/clients-and-keys-at-their-limits.md) is by the model that mended them.
 Three longer records are also by models: [how each promise is checked](verification/each-promise.md), [the numbered list of promises](verification/list-of-promises.md), and [the fault tests that changed with the agents](verification/fault-tests-for-agents.md). [The last sweeps of the simulators](verification/sweeps-with-leavers-as-thirds.md) were made by the author of the changes that they test.

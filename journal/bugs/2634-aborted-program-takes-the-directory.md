@@ -17,3 +17,6 @@ The first job ends with "has been taken over by another job". Its last commit st
 A second job that is still running takes the directory over, as the manual says.
 
 **Tests.** `state.cases.Fence`, `test_one_that_has_ended_without_a_commit_has_overtaken_nobody` and the next. **Cost:** one descriptor in rank 0, and a regroup.
+
+**Still open.** A model that tested this fix found that a job of several stages still ends at its next one. A job that has lost the first of the launcher's folders counts as having lost them all.
+We let it pass a claim there that is abandoned, and took that out again: a paused old job could then go on beside the later stages of its successor. The case is `tests/known_bugs/state/second_run_ends_a_later_stage.sh`.

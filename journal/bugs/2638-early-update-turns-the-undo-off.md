@@ -9,3 +9,6 @@
 **Not mended** for the rest. [A wider rule](../2700-what-a-retry-repeats.md) was built and broke right programs, and that entry shows two programs that no rule can tell apart.
 
 **Case.** `tests/known_bugs/state/value_is_changed_twice.sh`.
+
+**What that mend cost.** A model that tested it found a program that was right by the old accident. It sets one table up for its job's size before each of two runs, and the second setting is now undone.
+The mend stays, since that undo warns and has its upgrade step, where the old wrong answer was silent. The case is `tests/known_bugs/state/setting_between_runs_is_undone.sh`.

@@ -599,7 +599,7 @@ Each file tells how one bug showed, its cause, its fix, its test, what the fix c
 | [2631](2631-value-changed-after-a-call-is-lost.md) | A value that is changed after a call is lost in a loop over `phase()` (open) |
 | [2632](2632-crash-at-the-only-bridge.md) | A crash at the only bridge parts the other hosts |
 | [2633](2633-bridge-of-a-fresh-cut-is-evicted.md) | The only bridge is removed just after the paths have died |
-| [2634](2634-aborted-program-takes-the-directory.md) | A run that only restores takes the directory from a running job |
+| [2634](2634-aborted-program-takes-the-directory.md) | A run that only restores takes the directory from a running job (open) |
 | [2636](2636-change-before-the-first-run-is-repeated.md) | A retry repeats a change between the restore and the first plain phase (open) |
 | [2637](2637-replacement-mixes-phases.md) | A replacement still adds its first phase to the others' later one (open) |
 | [2638](2638-early-update-turns-the-undo-off.md) | A retry repeats a change between two plain loops (open) |
