@@ -63,4 +63,18 @@ This job ran 8c9084cf for 8 minutes. All nine rounds were committed, and no tabl
 | Two racks can't reach each other, and a process is killed | Told after 0.7 to 2.3 s, and restored 11 s later |
 | A rack is cut off for 25 s | A round took 55 s. Nobody was named |
 
-That commit had slowed the search for thirds among many hosts, which put off the rack's verdict. A unit test showed the same, and the slower pace was undone.
+That commit had slowed the search for thirds among many hosts, which a unit test showed to put off a verdict. We blamed it for the rack's late news, undid it, and ran 7ef11ff3 to check.
+
+| Fault, in this order | What happened |
+|---|---|
+| A process is killed | Told after 0.6 to 1.1 s, and restored 10 s later |
+| A rack is cut off, 25 s after that | All 256 were told after 30 to 33 s, within 0.3 s of each other. Restored 15 s later, and that round was committed |
+| One host has 1 Mbit/s, and the first rack is cut off | **The rack was told after 48 to 52 s. The 224 were told after 59 to 62 s, which was 4 s after the cap was lifted.** They restored, and committed that round |
+
+That job verified only its first round: hosts came back just after each later commit, which skips the replay.
+
+**So the guess was wrong, and this row is not mended.** The majority's news took 39 to 41, 32 to 34 and 59 to 62 s in the three runs, so those can't show that the slower probes gain or cost anything here.
+The slow host made a third as many calls as before, but still sent 3,200 to 4,700 segments a second, loopback included. A verdict needs the vote of every running agent, and that one waits in the same queue.
+The rack's delay may be the allowance of six round trips for a slow peer. Neither was traced. The agents' full mesh is the next suspect: see [entry 2781](2781-a-slow-link-among-many-hosts.md).
+
+All these runs took 408 core-hours.

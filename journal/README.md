@@ -88,7 +88,7 @@ describes a design that has been replaced, and still tells what was tried. The f
 
 ## What is open
 
-- **Start with** [what the first mends leave open](2572-what-the-first-mends-leave-open.md), [what 54538ec7 left open](2303-what-the-release-leaves-open.md).
+- **Start with** [what the mends of hangs and limits leave open](2903-what-the-mends-of-hangs-leave-open.md), [what the first mends leave open](2572-what-the-first-mends-leave-open.md), [what 54538ec7 left open](2303-what-the-release-leaves-open.md).
 - **Superseded:** [what is left](1791-what-healing-links-and-plain-rules-leave.md) (by [2303](2303-what-the-release-leaves-open.md)), [what stays open in membership](1902-what-stays-open-in-membership.md) (by [2303](2303-what-the-release-leaves-open.md)), [what the faster phase leaves](1942-what-the-faster-phase-leaves.md) (by [2303](2303-what-the-release-leaves-open.md)), [what is open](1952-what-is-open-after-leaving-and-the-pipeline.md) (by [2303](2303-what-the-release-leaves-open.md)).
 
 ## Independent checks

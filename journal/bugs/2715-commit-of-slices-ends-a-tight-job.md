@@ -11,3 +11,5 @@
 The commit is still that large: see [bug 2717](2717-commit-of-slices-doubles-after-a-restore.md).
 
 **Test.** `state.halves.StartsAgain`, `test_if_a_process_has_no_room_to_commit_slices_and_that_costs_nobody`. **Cost:** none with room.
+
+**What is left.** A model that tested this fix let the first commit of slices fit, and not the second. The job gave way, and then ran out in the phase's own commit, beside the slices that it still held. To drop those would give up confirmed work, and was not tried.

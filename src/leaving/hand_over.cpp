@@ -193,14 +193,17 @@ void renew_claim(Exchange& exchange, const Estate& estate, Store& store) {
 /// The restore needs far more than the packed shards, and comes once the leavers have gone. Throws
 /// std::bad_alloc if even a low guess at that is refused.
 void try_room_for_parts(const Stores& stores, Rank staying) {
+  std::uint64_t bytes = 0;
   for (const auto& [lineage, store] : stores) {
     if (is_finished(*store) || store->sharers <= staying) continue;
     const std::uint64_t growth = store->bytes_of_parts / staying * (store->sharers - staying);
     const std::uint64_t freed = store->state == nullptr ? store->bytes_of_parts : 0;
-    // The compiler must not leave the pair out.
-    void* volatile const room = ::operator new((freed + growth) / 8 * 7);
-    ::operator delete(room);
+    bytes += (freed + growth) / 8 * 7;
   }
+  if (bytes == 0) return;
+  // The compiler must not leave the pair out.
+  void* volatile const room = ::operator new(bytes);
+  ::operator delete(room);
 }
 
 HandOver run_epochs(const Job& job, Exchange& exchange, Custody& custody, bool is_leaving,

@@ -87,10 +87,11 @@ void check_those_taken_along(Stage& stage, const Cohort& last, const Cohort& coh
     return !is_taken(agent) && (agent.body->notice_at <= cohort.founded_at || calls_leave(agent));
   };
   const auto may_stay = [&](const AgentRecord& agent) {
-    return !is_taken(agent) && std::ranges::none_of(last.records, [&](const MemberRecord& record) {
-      return &record.body->agent == agent.body && record.asked_to_regroup_at != never &&
-             record.asked_to_regroup_at - timeout / 4 > agent.body->notice_at;
-    });
+    return !is_taken(agent) && !calls_leave(agent) &&
+           std::ranges::none_of(last.records, [&](const MemberRecord& record) {
+             return &record.body->agent == agent.body && record.asked_to_regroup_at != never &&
+                    record.asked_to_regroup_at - timeout / 4 > agent.body->notice_at;
+           });
   };
   const auto is_a_third = [&](const AgentRecord& agent) {
     return !is_taken(agent) && !may_be_a_leaver(agent) && agent.entered_at != never &&

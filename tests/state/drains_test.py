@@ -66,6 +66,9 @@ class NoRoom(DrainTest):
     def test_if_the_shards_fit_but_the_tables_would_not(self):
         self.assert_is_refused("zeros")
 
+    def test_or_if_each_states_would_but_not_all_together(self):
+        self.assert_is_refused("many-zeros")
+
     def test_between_two_runs_and_the_heirs_keep_nothing_of_it(self):
         self.assert_is_refused("between-runs")
         # Hosts give up one by one from the fifth try on, and there may be room for the last.

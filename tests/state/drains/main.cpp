@@ -5,7 +5,8 @@
 //   first-phase   In its first phase, of which slices are committed.
 //   between-runs  Between two calls of run().
 //   zeros         The same, with a table whose commit takes next to no room.
-// In the last three, hosts 0 to 2 have little room for a hand-over, and host 0 has the least.
+//   many-zeros    The same, with that table cut up among eight States.
+// In the last four, hosts 0 to 2 have little room for a hand-over, and host 0 has the least.
 // Their retries wait at a second gate.
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -13,6 +14,7 @@
 
 #include <chrono>
 #include <cstdio>
+#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <string>
@@ -36,6 +38,22 @@ void limit_room(rlim_t bytes) {
   const rlimit limit{bytes == RLIM_INFINITY ? bytes : pages * ::sysconf(_SC_PAGESIZE) + bytes,
                      RLIM_INFINITY};
   ::setrlimit(RLIMIT_AS, &limit);
+}
+
+struct EarlierStage {
+  EarlierStage(const relay::Job& job, std::uint64_t entries, relay::Checkpoints& checkpoints)
+      : updates(job), table(updates, entries), state(checkpoints, updates) {}
+
+  relay::Updates updates;
+  relay::Array<std::uint64_t> table;
+  relay::State state;
+};
+
+std::deque<relay::Checkpoints> named(int count) {
+  std::deque<relay::Checkpoints> all;
+  for (int number = 0; number < count; ++number)
+    all.emplace_back(relay::CheckpointOptions{.name = std::to_string(number)});
+  return all;
 }
 
 class Program {
@@ -95,10 +113,16 @@ class Program {
 
   Status fill() {
     if (relay::Collectives{job_}.barrier() == Status::failed) return Status::failed;
+    const std::uint64_t entries = large_entries / (earlier_checkpoints_.size() + 1);
+    std::deque<EarlierStage> earlier;
+    for (relay::Checkpoints& checkpoints : earlier_checkpoints_) {
+      relay::State& state = earlier.emplace_back(job_, entries, checkpoints).state;
+      if (state.run(1, [](std::uint64_t) {}) == Status::failed) return Status::failed;
+    }
     relay::Updates updates{job_};
-    relay::Array<std::uint64_t> table{updates, large_entries};
+    relay::Array<std::uint64_t> table{updates, entries};
     relay::State state{checkpoints_, updates};
-    const auto noise = [is_zero = story_ == "zeros"](std::uint64_t index) {
+    const auto noise = [is_zero = story_.ends_with("zeros")](std::uint64_t index) {
       return is_zero ? 0 : relay::detail::hash_key(index + 1);
     };
     if (story_ == "first-phase") table.local().fill(noise);
@@ -122,6 +146,7 @@ class Program {
         return Status::failed;
     }
     kept_ = table.local().size();
+    for (const EarlierStage& stage : earlier) kept_ += stage.table.local().size();
     return Status::done;
   }
 
@@ -130,7 +155,8 @@ class Program {
   relay::Job job_ = relay::Job::join();
   relay::Rank launch_rank_ = job_.launch_rank(job_.rank());
   int host_ = job_.node_of(job_.rank());
-  relay::Checkpoints checkpoints_;
+  std::deque<relay::Checkpoints> earlier_checkpoints_ = named(story_ == "many-zeros" ? 7 : 0);
+  relay::Checkpoints checkpoints_{{.name = "last"}};
   std::size_t held_at_gate_ = 0;
   std::uint64_t kept_ = 0;
 };
