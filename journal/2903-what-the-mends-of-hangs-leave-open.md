@@ -50,7 +50,7 @@ The outside check's rule on committed slices raises alarms since a restore shows
 | 1,000 nodes | Starts, verifies and outlives a kill | It does, emulated on 500 machines. 1,000 were refused |
 | One link of 48 at 250 kbit/s | As fast as 08f545a7 | 4 to 5 epochs in 40 s, and 3 with 08f545a7 in the same harness |
 | A split of 128 hosts on two cores; of 250 on six | Told within 32 s | Not within 50 s on a crowded machine, and 37 to 44 s on four cores. 250 were not run |
-| 100,000 fresh seeds, and 300 jobs of the outside check | No find | 111,000 seeds at 711d4c15 gave five finds: bug 2746 twice, bug 76, and two errors of the checker. About 120 jobs ran |
+| 100,000 fresh seeds, and 300 jobs of the outside check | No find | 111,000 seeds at 711d4c15 gave five finds: bug 2746 twice, bug 76, and two errors of the checker. 14,000 on the last membership gave none. About 120 jobs ran |
 
 ## Not attempted
 

@@ -19,13 +19,16 @@ foreach(case Recover Resume Outside Interrupted Unprivileged)
   add_python_test(fault.${case} programs_test.py ARGS ${case} LABELS fault TIMEOUT 600 PROCESSORS 2)
 endforeach()
 
-add_executable(fault-own-work own_work.cpp)
-target_link_libraries(fault-own-work PRIVATE relay_program)
-add_python_test(fault.own_work own_work_test.py ARGS -v LABELS fault TIMEOUT 300 PROCESSORS 2)
+# These replace the allocator, as the sanitizers do.
+if(NOT RELAY_SANITIZE)
+  add_executable(fault-own-work own_work.cpp)
+  target_link_libraries(fault-own-work PRIVATE relay_program)
+  add_python_test(fault.own_work own_work_test.py ARGS -v LABELS fault TIMEOUT 300 PROCESSORS 2)
 
-add_executable(fault-refusals refusals.cpp)
-target_link_libraries(fault-refusals PRIVATE relay_program ${CMAKE_DL_LIBS})
-add_python_test(fault.refusals refusals_test.py ARGS -v LABELS fault TIMEOUT 900 PROCESSORS 2)
+  add_executable(fault-refusals refusals.cpp)
+  target_link_libraries(fault-refusals PRIVATE relay_program ${CMAKE_DL_LIBS})
+  add_python_test(fault.refusals refusals_test.py ARGS -v LABELS fault TIMEOUT 900 PROCESSORS 2)
+endif()
 
 # The program itself has the list of scenarios, so it is asked when ctest starts.
 set(chaos ${bin}/relay-chaos)
