@@ -84,3 +84,4 @@ None was timed on a quiet machine, and the manual's figures are from before them
 - A drain may misjudge the heirs' room if the leavers' parts are much larger than theirs.
 - A joiner whose channel breaks between its placement and the roster fails.
 - Heavy packet loss among more than 16 hosts, where TCP now backs off, had only a few episodes.
+- A struct with padding in the manifest is encoded whole, and nothing refuses that. It has now twice made manifests differ, which only the builds with Clang showed.

@@ -69,8 +69,6 @@ struct Call {
 struct CallRecord {
   std::uint64_t end = 0;
   bool is_resumable = false;
-
-  static auto fields(auto& self) { return std::tie(self.end, self.is_resumable); }
 };
 
 static_assert(std::has_unique_object_representations_v<Piece> &&
@@ -119,7 +117,7 @@ struct Manifest {
     return std::tie(self.serial, self.phases, self.ranks, self.containers, self.label, self.values,
                     self.half_done, self.owners, self.sequel_of, self.first_digest, self.was_filled,
                     self.names, self.operations, self.value_names, self.pieces, self.is_plain,
-                    self.later, self.nodes, self.call);
+                    self.later, self.nodes, self.call.end, self.call.is_resumable);
   }
 
   /// Its place among the containers.
