@@ -111,6 +111,14 @@ class Program {
     return Status::done;
   }
 
+  Status wait_in_a_retry() {
+    while (job_.generation() > 0 && is_gate_shut("retrying")) {
+      if (job_.failure()) return Status::failed;
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});
+    }
+    return Status::done;
+  }
+
   Status fill() {
     if (relay::Collectives{job_}.barrier() == Status::failed) return Status::failed;
     const std::uint64_t entries = large_entries / (earlier_checkpoints_.size() + 1);
@@ -127,10 +135,7 @@ class Program {
     };
     if (story_ == "first-phase") table.local().fill(noise);
     if (state.restore() == Status::failed) return Status::failed;
-    while (job_.generation() > 0 && is_gate_shut("retrying")) {
-      if (job_.failure()) return Status::failed;
-      std::this_thread::sleep_for(std::chrono::milliseconds{10});
-    }
+    if (wait_in_a_retry() == Status::failed) return Status::failed;
     if (story_ != "first-phase") {
       if (state.run(1, [&](std::uint64_t) { table.local().fill(noise); }) == Status::failed)
         return Status::failed;
